@@ -1,0 +1,31 @@
+package org.gngtree.api;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The status of a build.
+ *
+ * @param rowCount the rows of the dataset at submission, which are the input of the build
+ * @param progress 0 to 1; never decreases, and is 1 only when the build is committed
+ * @param waitingReason why the build cannot proceed at present
+ * @param networkBytes the bytes that the build sent between nodes, replication included
+ * @param networkBytesByPurpose {@code networkBytes} divided into control, training, shuffle and replication
+ */
+public record BuildStatus(
+        long id,
+        String dataset,
+        long seed,
+        int leafSize,
+        long rowCount,
+        BuildState state,
+        double progress,
+        String phase,
+        @Nullable String waitingReason,
+        @Nullable Long version,
+        @Nullable String treeDigest,
+        @Nullable Double elapsedSeconds,
+        @Nullable Map<String, Double> phaseSeconds,
+        @Nullable Long networkBytes,
+        @Nullable Map<String, Long> networkBytesByPurpose,
+        @Nullable String error) {}

@@ -1,0 +1,75 @@
+package org.gngtree.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations of a cluster. Every node implements them, and the Java client implements them over HTTP.
+ *
+ * <p>All methods block, are thread-safe and fail with {@link ApiException}. After a retryable error the outcome of a
+ * write is unknown; repeating the call, with the same idempotency key where it takes one, applies it once.
+ */
+public interface ClusterApi {
+    /** {@code POST /v1/datasets/{name}/imports}: opens an import that creates the dataset or appends to it. */
+    ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey);
+
+    /** {@code PUT /v1/imports/{id}/chunks/{index}}: stores little-endian float32 rows. Indexes start at 0. */
+    void uploadChunk(long importId, int chunkIndex, byte[] rows);
+
+    /** {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends all chunks atomically, in index order. */
+    DatasetStatus commitImport(long importId, int chunkCount);
+
+    /** {@code DELETE /v1/imports/{id}}: discards an uncommitted import. */
+    void abortImport(long importId);
+
+    /** {@code POST /v1/datasets/{name}/generate}: appends synthetic rows, which the workers generate in parallel. */
+    DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey);
+
+    /** {@code GET /v1/datasets}: returns {@code {"datasets": [...]}}. */
+    List<DatasetStatus> listDatasets();
+
+    /** {@code GET /v1/datasets/{name}}. */
+    DatasetStatus getDataset(String dataset);
+
+    /** {@code DELETE /v1/datasets/{name}}: removes the rows and all versions. Refused while a build needs them. */
+    void deleteDataset(String dataset);
+
+    /** {@code PUT /v1/datasets/{name}/retention?version_count=N}: sets how many versions are kept. */
+    DatasetStatus setRetention(String dataset, int versionCount);
+
+    /** {@code POST /v1/datasets/{name}/rollback?version=V}: publishes a retained version under a new number. */
+    DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey);
+
+    /** {@code POST /v1/datasets/{name}/builds}: queues a build durably and replies 202. */
+    BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey);
+
+    /** {@code GET /v1/builds/{id}}: reads linearizably. */
+    BuildStatus getBuild(long buildId);
+
+    /** {@code GET /v1/builds}: returns {@code {"builds": [...]}} in submission order. */
+    List<BuildStatus> listBuilds();
+
+    /** {@code POST /v1/builds/{id}/cancel}: refused once the build has published its version or failed. */
+    BuildStatus cancelBuild(long buildId);
+
+    /** {@code POST /v1/datasets/{name}/query}: searches the index. Needs no coordinator. */
+    Answer runQuery(String dataset, QueryRequest request);
+
+    /** {@code POST /v1/datasets/{name}/scan}: answers by a full scan of the version's input, without the index. */
+    Answer runScan(String dataset, QueryRequest request);
+
+    /** {@code POST /v1/datasets/{name}/verify[?version=V]}: rereads every shard and the input. */
+    VerifyReport verifyVersion(String dataset, @Nullable Long version);
+
+    /** {@code GET /v1/node}: describes the node that receives the request. Needs no coordinator. */
+    NodeStatus getNodeStatus();
+
+    /** {@code GET /v1/cluster}. */
+    ClusterStatus getClusterStatus();
+
+    /** {@code PUT /v1/nodes/{name}/draining?enabled=B}: starts or stops moving all data off a worker. */
+    void setDraining(String worker, boolean draining);
+
+    /** {@code DELETE /v1/nodes/{name}}: forgets a stopped node, and declares the data on its disk lost. */
+    void removeNode(String node);
+}

@@ -1,0 +1,24 @@
+package org.gngtree.api;
+
+import java.util.List;
+
+/**
+ * The leader's view of the cluster.
+ *
+ * @param underReplicatedBlobCount files with fewer confirmed replicas on live workers than required
+ * @param unavailableBlobCount files with no replica on a live worker
+ */
+public record ClusterStatus(
+        String leader, int replicaCount, List<Node> nodes, int underReplicatedBlobCount, int unavailableBlobCount) {
+
+    /** A registered node. A draining worker can be switched off once {@code blobCount} is 0. */
+    public record Node(
+            String name,
+            NodeRole role,
+            String zone,
+            String endpoint,
+            boolean alive,
+            boolean draining,
+            int blobCount,
+            long usableDiskBytes) {}
+}

@@ -1,0 +1,11 @@
+package org.gngtree.api;
+
+import java.util.List;
+
+/** A dataset and its retained versions in ascending order. The last version answers queries by default. */
+public record DatasetStatus(
+        String name, int dimension, long rowCount, int retainedVersionCount, List<Version> versions) {
+
+    /** A retained version. After a rollback, two versions have the same {@code buildId}. */
+    public record Version(long version, long buildId, long rowCount, String treeDigest) {}
+}

@@ -1,0 +1,10 @@
+package org.gngtree.api;
+
+/**
+ * What one node knows about itself.
+ *
+ * @param ready whether the node has learned the current catalog since it started and is registered in it
+ * @param voting whether the node is a coordinator that takes part in elections
+ * @param kernels the arithmetic kernels in use, such as {@code simd-512} or {@code scalar}
+ */
+public record NodeStatus(String name, NodeRole role, boolean ready, boolean leader, boolean voting, String kernels) {}

@@ -1,0 +1,56 @@
+package org.gngtree.api;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query. {@code type} selects the fields: knn takes {@code vector} and {@code k}, radius takes {@code vector} and
+ * {@code radius}, and box takes {@code lower} and {@code upper}. Coordinates are rounded to float32.
+ *
+ * @param version the exact version to search; by default the latest one
+ * @param minVersion the oldest version that may answer
+ * @param afterId radius and box only: return just the hits with a greater id
+ * @param limit radius and box only: return just this many hits, those with the smallest ids
+ */
+public record QueryRequest(
+        @Nullable String type,
+        double @Nullable [] vector,
+        @Nullable Integer k,
+        @Nullable Double radius,
+        double @Nullable [] lower,
+        double @Nullable [] upper,
+        @Nullable Long version,
+        @Nullable Long minVersion,
+        @Nullable Long afterId,
+        @Nullable Integer limit) {
+
+    public static QueryRequest createKnn(float[] vector, int k) {
+        return new QueryRequest("knn", toDoubles(vector), k, null, null, null, null, null, null, null);
+    }
+
+    public static QueryRequest createRadius(float[] vector, double radius) {
+        return new QueryRequest("radius", toDoubles(vector), null, radius, null, null, null, null, null, null);
+    }
+
+    public static QueryRequest createBox(float[] lower, float[] upper) {
+        return new QueryRequest("box", null, null, null, toDoubles(lower), toDoubles(upper), null, null, null, null);
+    }
+
+    public QueryRequest withVersion(@Nullable Long newVersion) {
+        return new QueryRequest(type, vector, k, radius, lower, upper, newVersion, minVersion, afterId, limit);
+    }
+
+    public QueryRequest withMinVersion(@Nullable Long newMinVersion) {
+        return new QueryRequest(type, vector, k, radius, lower, upper, version, newMinVersion, afterId, limit);
+    }
+
+    public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
+        return new QueryRequest(type, vector, k, radius, lower, upper, version, minVersion, newAfterId, newLimit);
+    }
+
+    private static double[] toDoubles(float[] values) {
+        double[] doubles = new double[values.length];
+        Arrays.setAll(doubles, index -> values[index]);
+        return doubles;
+    }
+}

@@ -1,0 +1,73 @@
+package org.gngtree.cluster.config;
+
+import java.time.Duration;
+import java.util.List;
+import org.gngtree.api.ImportSession;
+
+/**
+ * The settings of a node. None of them affects the tree.
+ *
+ * @param coordinatorAddresses transport addresses at which the node first looks for the leader
+ * @param initialWorkerCount the configured number of workers, which caps the replica count
+ * @param memoryBytes the heap size, from which the build and cache budgets derive
+ * @param maxChunkBytes the largest chunk of a dataset
+ * @param maxSubtreeBytes the largest subtree that one worker builds, and the target size of a shard
+ * @param transferBytes the target size of one bulk message
+ * @param reduceFanOut the number of children per node of a reduce tree
+ * @param trainingMode where the upper tree nodes train
+ * @param repairDelay how long a worker is silent before its replicas are recreated elsewhere
+ * @param scrubInterval the pause between two checks of all local files
+ */
+public record ClusterSettings(
+        List<String> coordinatorAddresses,
+        int initialWorkerCount,
+        long memoryBytes,
+        int maxChunkBytes,
+        long maxSubtreeBytes,
+        int transferBytes,
+        int reduceFanOut,
+        TrainingMode trainingMode,
+        Duration repairDelay,
+        Duration scrubInterval) {
+
+    /** Returns the production settings. */
+    public static ClusterSettings createDefault(
+            List<String> coordinatorAddresses, int initialWorkerCount, long memoryBytes) {
+        return new ClusterSettings(
+                coordinatorAddresses,
+                initialWorkerCount,
+                memoryBytes,
+                ImportSession.MAX_CHUNK_BYTES,
+                Math.min(128L << 20, memoryBytes / 16),
+                2 << 20,
+                8,
+                TrainingMode.AUTOMATIC,
+                Duration.ofMinutes(5),
+                Duration.ofHours(6));
+    }
+
+    /** Returns a copy with other repair and scrub timing. */
+    public ClusterSettings withMaintenance(Duration newRepairDelay, Duration newScrubInterval) {
+        return new ClusterSettings(
+                coordinatorAddresses,
+                initialWorkerCount,
+                memoryBytes,
+                maxChunkBytes,
+                maxSubtreeBytes,
+                transferBytes,
+                reduceFanOut,
+                trainingMode,
+                newRepairDelay,
+                newScrubInterval);
+    }
+
+    /** The execution plans for training. All of them produce the same tree. */
+    public enum TrainingMode {
+        /** The root exchanges statistics, and the other tree nodes gather their samples. */
+        AUTOMATIC,
+        /** Every partition accumulates in place, and a reduce tree merges the statistics of each round. */
+        EXCHANGE_STATISTICS,
+        /** One worker per tree node fetches the sample of all rounds and trains alone. */
+        GATHER_SAMPLE
+    }
+}

@@ -1,0 +1,40 @@
+package org.gngtree.cluster.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.gngtree.core.data.ByteSource;
+
+/**
+ * One flat directory. File contents survive a power loss only after {@link WritableFile#syncContents}; creations,
+ * renames and deletions only after {@link #syncDirectory}. An open file stays readable after its deletion.
+ */
+public interface Disk {
+    /** Creates a file that does not exist yet. */
+    WritableFile createFile(String name) throws IOException;
+
+    /** Opens a file, or throws {@link NoSuchFileException}. */
+    ByteSource openFile(String name) throws IOException;
+
+    /** Renames atomically, replacing an existing target. */
+    void renameFile(String source, String target) throws IOException;
+
+    /** Deletes a file if it exists. */
+    void deleteFile(String name) throws IOException;
+
+    /** Returns the names of all files in ascending order. */
+    List<String> listFiles() throws IOException;
+
+    void syncDirectory() throws IOException;
+
+    long getUsableBytes() throws IOException;
+
+    /** An unbuffered, append-only file. */
+    interface WritableFile extends Closeable {
+        /** Appends all remaining bytes of {@code source}. */
+        void appendBytes(ByteBuffer source) throws IOException;
+
+        void syncContents() throws IOException;
+    }
+}

@@ -1,0 +1,49 @@
+package org.gngtree.cluster.runtime;
+
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** One coordinator's member of the consensus group. No method blocks; failures complete the future exceptionally. */
+public interface ReplicatedLog {
+    /** Starts the member in the background. It applies entries and votes only once that is safe. */
+    void startMember(StateMachine stateMachine, Peers peers);
+
+    /** Returns the term if this member is the leader and has applied all entries of earlier terms. */
+    OptionalLong getLeaderTerm();
+
+    /** Returns whether this member takes part in elections. */
+    boolean isVoting();
+
+    /**
+     * Appends a command on the leader and returns the result of applying it there. After a failure the command may
+     * still be committed.
+     */
+    CompletableFuture<byte[]> appendCommand(byte[] command);
+
+    /** Completes on the leader once its state machine includes every command committed before the call. */
+    CompletableFuture<Void> awaitReadBarrier();
+
+    /** Answers a message that another member sent through {@link Peers}. */
+    CompletableFuture<byte[]> handlePeerMessage(byte[] message);
+
+    /** Removes the stopped coordinator {@code name} from the group, if it is a member. Works on the leader only. */
+    CompletableFuture<Void> removeMember(String name);
+
+    /** Messaging between coordinators that works while their consensus ports are closed. */
+    @FunctionalInterface
+    interface Peers {
+        /** Calls {@link #handlePeerMessage} on the coordinator with the transport address {@code address}. */
+        CompletableFuture<byte[]> sendMessage(String address, byte[] message);
+    }
+
+    /** The deterministic state that the log replicates. Calls do not overlap. */
+    interface StateMachine {
+        /** Applies a committed command that was appended in {@code term}. */
+        byte[] applyCommand(long term, byte[] command);
+
+        byte[] createSnapshot();
+
+        /** Replaces the whole state. */
+        void restoreSnapshot(byte[] snapshot);
+    }
+}

@@ -1,0 +1,54 @@
+package org.gngtree.cluster.runtime;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The only source of time, threads and randomness for cluster logic, so that a simulator can replace all three.
+ *
+ * <p>Cluster logic is blocking code on virtual threads. It may block on {@link CompletableFuture#join}, on untimed
+ * {@code java.util.concurrent} locks and on this interface, but never while it holds a monitor.
+ */
+public interface Scheduler {
+    /** Returns monotonic time. All timeouts use it, so a wall clock jump has no effect on them. */
+    long getNanoTime();
+
+    /** Returns wall clock time, which is used only for reporting. */
+    long getEpochMillis();
+
+    long getRandomLong();
+
+    /** Returns how many tasks of one {@link WorkClass} can use a processor at the same time. */
+    int getCoreCount();
+
+    /** Runs {@code task} on a new virtual thread. */
+    void startThread(Runnable task);
+
+    /** Returns a future that completes after {@code delay}. Cancelling it releases the timer. */
+    CompletableFuture<Void> startTimer(Duration delay);
+
+    /**
+     * Runs processor-bound or disk-bound work off the virtual thread scheduler and waits for it. The work must not
+     * wait for the network or call this method. Its unchecked exceptions are rethrown unchanged.
+     *
+     * @throws UncheckedIOException if the work throws {@link IOException}
+     */
+    <T> T runWork(WorkClass workClass, Work<T> work);
+
+    /** Selects the thread pool and the operating system priority of a unit of work. */
+    enum WorkClass {
+        /** Searching shards: normal priority. */
+        QUERY,
+        /** Building, importing, verifying and scrubbing: lowest priority, one thread per core. */
+        BACKGROUND,
+        /** File reads, writes and fsync that mostly wait for the device: many threads. */
+        DISK
+    }
+
+    /** A unit of work. */
+    @FunctionalInterface
+    interface Work<T> {
+        T run() throws IOException;
+    }
+}

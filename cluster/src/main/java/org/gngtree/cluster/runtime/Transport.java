@@ -1,0 +1,32 @@
+package org.gngtree.cluster.runtime;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Request-response messaging between nodes. Neither side modifies an array after passing it. */
+public interface Transport {
+    int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /**
+     * Sends a request to {@code address} (host:port) without blocking. The request is delivered at most once.
+     *
+     * <p>The future fails with an {@link IOException} if the connection is refused or breaks, or if the peer is silent
+     * for the liveness timeout, as in a pause or a partition. A responsive peer may take any time to reply.
+     * Completing or cancelling the future abandons the call. Dependent actions must not block.
+     */
+    CompletableFuture<byte[]> sendRequest(String address, Lane lane, String method, byte[] request);
+
+    /** Starts to accept requests. */
+    void startListening(Handler handler);
+
+    /** Traffic classes use separate connections, so that a query never queues behind a bulk transfer. */
+    enum Lane {
+        INTERACTIVE,
+        BULK
+    }
+
+    /** Receives requests on a transport thread, so it must not block. Its future never completes exceptionally. */
+    @FunctionalInterface
+    interface Handler {
+        CompletableFuture<byte[]> handleRequest(String method, byte[] request);
+    }
+}

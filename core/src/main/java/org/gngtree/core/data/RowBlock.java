@@ -1,0 +1,114 @@
+package org.gngtree.core.data;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A growable sequence of rows with their ids, stored row-major on the heap. Not thread-safe.
+ *
+ * <p>The backing arrays are exposed for kernels. They may be longer than the row count, and are replaced on growth.
+ */
+public final class RowBlock {
+    public static final int MAX_DIMENSION = 2048;
+
+    private final int dimension;
+    private long[] ids;
+    private float[] values;
+    private int rowCount;
+
+    /** Creates an empty block with space for {@code capacity} rows. */
+    public RowBlock(int dimension, int capacity) {
+        this(dimension, new long[capacity], new float[Math.multiplyExact(capacity, dimension)], 0);
+    }
+
+    private RowBlock(int dimension, long[] ids, float[] values, int rowCount) {
+        if (dimension < 1 || dimension > MAX_DIMENSION) {
+            throw new IllegalArgumentException("dimension must be 1 to " + MAX_DIMENSION + ", got " + dimension);
+        }
+        this.dimension = dimension;
+        this.ids = ids;
+        this.values = values;
+        this.rowCount = rowCount;
+    }
+
+    /** Wraps {@code values} without copying and numbers the rows consecutively from {@code firstId}. */
+    public static RowBlock wrap(int dimension, long firstId, float[] values) {
+        long[] ids = new long[values.length / dimension];
+        Arrays.setAll(ids, index -> firstId + index);
+        return new RowBlock(dimension, ids, values, ids.length);
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public long[] getIds() {
+        return ids;
+    }
+
+    public float[] getValues() {
+        return values;
+    }
+
+    /** Appends the row that starts at {@code source[offset]}. */
+    public void addRow(long id, float[] source, int offset) {
+        ensureCapacity(rowCount + 1);
+        System.arraycopy(source, offset, values, rowCount * dimension, dimension);
+        ids[rowCount++] = id;
+    }
+
+    /** Appends row {@code rowIndex} of {@code source}. */
+    public void addRow(RowBlock source, int rowIndex) {
+        addRow(source.ids[rowIndex], source.values, rowIndex * dimension);
+    }
+
+    /** Appends all rows of {@code source}. */
+    public void addRows(RowBlock source) {
+        ensureCapacity(rowCount + source.rowCount);
+        System.arraycopy(source.ids, 0, ids, rowCount, source.rowCount);
+        System.arraycopy(source.values, 0, values, rowCount * dimension, source.rowCount * dimension);
+        rowCount += source.rowCount;
+    }
+
+    /** Removes all rows and keeps the capacity. */
+    public void clear() {
+        rowCount = 0;
+    }
+
+    /** Returns the number of bytes that {@link #writeTo} writes. */
+    public int getSerializedSize() {
+        return Math.toIntExact(Integer.BYTES + rowCount * (Long.BYTES + (long) dimension * Float.BYTES));
+    }
+
+    /** Writes int32 row count, int64 ids and float32 values in the byte order of {@code buffer}. */
+    public void writeTo(ByteBuffer buffer) {
+        buffer.putInt(rowCount);
+        buffer.asLongBuffer().put(ids, 0, rowCount);
+        buffer.position(buffer.position() + rowCount * Long.BYTES);
+        buffer.asFloatBuffer().put(values, 0, rowCount * dimension);
+        buffer.position(buffer.position() + rowCount * dimension * Float.BYTES);
+    }
+
+    /** Appends the rows that one call of {@link #writeTo} wrote. */
+    public void addRowsFrom(ByteBuffer buffer) {
+        int addedCount = buffer.getInt();
+        ensureCapacity(rowCount + addedCount);
+        buffer.asLongBuffer().get(ids, rowCount, addedCount);
+        buffer.position(buffer.position() + addedCount * Long.BYTES);
+        buffer.asFloatBuffer().get(values, rowCount * dimension, addedCount * dimension);
+        buffer.position(buffer.position() + addedCount * dimension * Float.BYTES);
+        rowCount += addedCount;
+    }
+
+    private void ensureCapacity(int requiredRowCount) {
+        if (requiredRowCount > ids.length) {
+            int capacity = Math.max(requiredRowCount, ids.length + ids.length / 2);
+            ids = Arrays.copyOf(ids, capacity);
+            values = Arrays.copyOf(values, Math.multiplyExact(capacity, dimension));
+        }
+    }
+}
