@@ -1,0 +1,56 @@
+package org.gngtree.core.kernel;
+
+/** Up to {@link #MAX_CENTRE_COUNT} immutable centres, stored dimension-major so that a SIMD lane holds one centre. */
+public final class CentreSet {
+    public static final int MAX_CENTRE_COUNT = 32;
+
+    static final int MAX_LANE_COUNT = 16;
+
+    private final int centreCount;
+    private final int dimension;
+    private final float[] columns;
+
+    /** Copies the row-major {@code centres}. */
+    public CentreSet(float[] centres, int dimension) {
+        this.centreCount = centres.length / dimension;
+        if (centreCount < 1 || centreCount > MAX_CENTRE_COUNT) {
+            throw new IllegalArgumentException(
+                    "centre count must be 1 to " + MAX_CENTRE_COUNT + ", got " + centreCount);
+        }
+        this.dimension = dimension;
+        // The padding keeps a full-width load of the last column inside the array.
+        this.columns = new float[centres.length + MAX_LANE_COUNT];
+        for (int centre = 0; centre < centreCount; centre++) {
+            for (int axis = 0; axis < dimension; axis++) {
+                columns[axis * centreCount + centre] = centres[centre * dimension + axis];
+            }
+        }
+    }
+
+    public int getCentreCount() {
+        return centreCount;
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    public float getCoordinate(int centre, int axis) {
+        return columns[axis * centreCount + centre];
+    }
+
+    /** Returns a row-major copy of the centres. */
+    public float[] toRowMajor() {
+        float[] centres = new float[centreCount * dimension];
+        for (int centre = 0; centre < centreCount; centre++) {
+            for (int axis = 0; axis < dimension; axis++) {
+                centres[centre * dimension + axis] = getCoordinate(centre, axis);
+            }
+        }
+        return centres;
+    }
+
+    float[] getColumns() {
+        return columns;
+    }
+}

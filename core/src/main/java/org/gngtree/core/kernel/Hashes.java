@@ -1,0 +1,25 @@
+package org.gngtree.core.kernel;
+
+/** Non-cryptographic 64-bit hashes. The tree and its digest depend on their exact values. */
+public final class Hashes {
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    private Hashes() {}
+
+    /** Returns output number {@code value} of a SplitMix64 generator seeded with {@code key}; a bijection of each. */
+    public static long combine(long key, long value) {
+        long bits = key + (value + 1) * GOLDEN_RATIO;
+        bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+        return bits ^ (bits >>> 31);
+    }
+
+    /** Hashes the bits of the row at {@code values[offset]}. A change of any one value changes the result. */
+    public static long hashRow(float[] values, int offset, int dimension) {
+        long sum = 0;
+        for (int axis = 0; axis < dimension; axis++) {
+            sum += combine(axis, Float.floatToRawIntBits(values[offset + axis]));
+        }
+        return sum;
+    }
+}

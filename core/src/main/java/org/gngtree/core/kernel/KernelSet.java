@@ -1,0 +1,37 @@
+package org.gngtree.core.kernel;
+
+/** The inner loops of tree construction. Every implementation returns the same bits for the same arguments. */
+interface KernelSet {
+    /** Rows per call of {@link #computeDistances}: enough independent sums to cover the latency of fused multiply-add. */
+    int GROUP_SIZE = 8;
+
+    /** The low bits of a distance key, which hold the centre index. */
+    int INDEX_MASK = CentreSet.MAX_CENTRE_COUNT - 1;
+
+    /** Adding this float rounds a value of magnitude below 2^22 to an integer, which appears in the low mantissa bits. */
+    float ROUNDING_BIAS = 0x1.8p23f;
+
+    int ROUNDING_BIAS_BITS = Float.floatToRawIntBits(ROUNDING_BIAS);
+
+    String getName();
+
+    /**
+     * Sets {@code distances[slot * MAX_CENTRE_COUNT + centre]} to the float32 squared distance from the row at {@code
+     * values[rowOffsets[slot]]} to the centre, summed by fused multiply-add in dimension order, for {@link #GROUP_SIZE}
+     * slots. Entries past the centre count are unspecified.
+     */
+    void computeDistances(float[] values, int[] rowOffsets, CentreSet centres, float[] distances);
+
+    /**
+     * Returns the smallest distance key above {@code floorKey}, of which at least one must exist. The key of centre i
+     * is the bits of {@code distances[offset + i]} with {@link #INDEX_MASK} replaced by i.
+     */
+    int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey);
+
+    /** See {@link Kernels#addResiduals}. */
+    void addResiduals(
+            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums);
+
+    /** See {@link Kernels#extendBounds}. */
+    void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper);
+}

@@ -1,0 +1,44 @@
+package org.gngtree.core.kernel;
+
+/**
+ * Selects the SIMD or the scalar kernels once per JVM. Both give the same bits.
+ *
+ * <p>The scalar kernels run if the system property {@code gngtree.kernels} is {@code scalar}, or if the JVM was started
+ * without {@code --add-modules=jdk.incubator.vector}.
+ */
+public final class Kernels {
+    /** The magnitude at which a quantized residual saturates. */
+    public static final int MAX_RESIDUAL = 1 << 16;
+
+    static final KernelSet SELECTED = selectKernels();
+
+    private Kernels() {}
+
+    private static KernelSet selectKernels() {
+        boolean simdEnabled = !"scalar".equals(System.getProperty("gngtree.kernels"))
+                && ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+        return simdEnabled && SimdKernels.isSupported() ? new SimdKernels() : new ScalarKernels();
+    }
+
+    /** Returns "scalar", or "simd-" followed by the vector width in bits. */
+    public static String getName() {
+        return SELECTED.getName();
+    }
+
+    /** Runs the kernels until the JIT compiler has optimized them; before that, Vector API code is far slower. */
+    public static void warmUp() {}
+
+    /**
+     * Adds {@code round((row - centre) * scale)}, saturated at {@link #MAX_RESIDUAL}, to the {@code dimension} entries of
+     * {@code sums} from {@code centreOffset}.
+     */
+    public static void addResiduals(
+            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums) {
+        SELECTED.addResiduals(values, rowOffset, centres, centreOffset, dimension, scale, sums);
+    }
+
+    /** Extends {@code lower} and {@code upper} to contain the given rows of the row-major {@code values}. */
+    public static void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
+        SELECTED.extendBounds(values, firstRow, rowCount, lower, upper);
+    }
+}

@@ -1,0 +1,87 @@
+package org.gngtree.core.kernel;
+
+/** The kernels in plain Java. They define the results that {@link SimdKernels} reproduces. */
+final class ScalarKernels implements KernelSet {
+    @Override
+    public String getName() {
+        return "scalar";
+    }
+
+    @Override
+    public void computeDistances(float[] values, int[] rowOffsets, CentreSet centres, float[] distances) {
+        float[] columns = centres.getColumns();
+        int centreCount = centres.getCentreCount();
+        int dimension = centres.getDimension();
+        for (int slot = 0; slot < GROUP_SIZE; slot += 4) {
+            int row0 = rowOffsets[slot];
+            int row1 = rowOffsets[slot + 1];
+            int row2 = rowOffsets[slot + 2];
+            int row3 = rowOffsets[slot + 3];
+            for (int centre = 0; centre < centreCount; centre++) {
+                float sum0 = 0;
+                float sum1 = 0;
+                float sum2 = 0;
+                float sum3 = 0;
+                for (int axis = 0; axis < dimension; axis++) {
+                    float coordinate = columns[axis * centreCount + centre];
+                    sum0 = addSquare(coordinate - values[row0 + axis], sum0);
+                    sum1 = addSquare(coordinate - values[row1 + axis], sum1);
+                    sum2 = addSquare(coordinate - values[row2 + axis], sum2);
+                    sum3 = addSquare(coordinate - values[row3 + axis], sum3);
+                }
+                int offset = slot * CentreSet.MAX_CENTRE_COUNT + centre;
+                distances[offset] = sum0;
+                distances[offset + CentreSet.MAX_CENTRE_COUNT] = sum1;
+                distances[offset + 2 * CentreSet.MAX_CENTRE_COUNT] = sum2;
+                distances[offset + 3 * CentreSet.MAX_CENTRE_COUNT] = sum3;
+            }
+        }
+    }
+
+    private static float addSquare(float difference, float sum) {
+        return Math.fma(difference, difference, sum);
+    }
+
+    @Override
+    public int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey) {
+        int minimum = Integer.MAX_VALUE;
+        for (int centre = 0; centre < centreCount; centre++) {
+            int key = (Float.floatToRawIntBits(distances[offset + centre]) & ~INDEX_MASK) | centre;
+            if (key > floorKey) {
+                minimum = Math.min(minimum, key);
+            }
+        }
+        return minimum;
+    }
+
+    @Override
+    public void addResiduals(
+            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums) {
+        for (int axis = 0; axis < dimension; axis++) {
+            sums[centreOffset + axis] += quantize(values[rowOffset + axis] - centres[centreOffset + axis], scale);
+        }
+    }
+
+    /** Clamps the biased bits as integers, which also orders negative and infinite sums correctly. */
+    static int quantize(float residual, float scale) {
+        int bits = Float.floatToRawIntBits(Math.fma(residual, scale, ROUNDING_BIAS));
+        return Math.clamp(bits, ROUNDING_BIAS_BITS - Kernels.MAX_RESIDUAL, ROUNDING_BIAS_BITS + Kernels.MAX_RESIDUAL)
+                - ROUNDING_BIAS_BITS;
+    }
+
+    @Override
+    public void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
+        extendBoundsFrom(0, values, firstRow, rowCount, lower, upper);
+    }
+
+    static void extendBoundsFrom(
+            int firstAxis, float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
+        int dimension = lower.length;
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            for (int axis = firstAxis; axis < dimension; axis++) {
+                lower[axis] = Math.min(lower[axis], values[row * dimension + axis]);
+                upper[axis] = Math.max(upper[axis], values[row * dimension + axis]);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package org.gngtree.core.kernel;
+
+import java.util.stream.IntStream;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The kernels on the Vector API. No floating-point sum crosses lanes: a lane holds one centre or one axis, so the
+ * results equal those of {@link ScalarKernels} at every vector width.
+ */
+final class SimdKernels implements KernelSet {
+    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final int LANE_COUNT = FLOATS.length();
+    private static final int STRIDE = CentreSet.MAX_CENTRE_COUNT;
+
+    /** Row n holds the centre indexes below n, then values that make the keys of the unused lanes maximal. */
+    private static final int[] KEY_TAGS = IntStream.range(0, (STRIDE + 1) * STRIDE)
+            .map(index -> index % STRIDE < index / STRIDE ? index % STRIDE : Integer.MAX_VALUE)
+            .toArray();
+
+    static boolean isSupported() {
+        return LANE_COUNT >= 4 && LANE_COUNT <= CentreSet.MAX_LANE_COUNT;
+    }
+
+    @Override
+    public String getName() {
+        return "simd-" + FLOATS.vectorBitSize();
+    }
+
+    @Override
+    public void computeDistances(float[] values, int[] rowOffsets, CentreSet centres, float[] distances) {
+        for (int centre = 0; centre < centres.getCentreCount(); centre += LANE_COUNT) {
+            computeLaneDistances(values, rowOffsets, centres, centre, distances);
+        }
+    }
+
+    private static void computeLaneDistances(
+            float[] values, int[] rowOffsets, CentreSet centres, int firstCentre, float[] distances) {
+        float[] columns = centres.getColumns();
+        int centreCount = centres.getCentreCount();
+        int dimension = centres.getDimension();
+        int row0 = rowOffsets[0];
+        int row1 = rowOffsets[1];
+        int row2 = rowOffsets[2];
+        int row3 = rowOffsets[3];
+        int row4 = rowOffsets[4];
+        int row5 = rowOffsets[5];
+        int row6 = rowOffsets[6];
+        int row7 = rowOffsets[7];
+        FloatVector sum0 = FloatVector.zero(FLOATS);
+        FloatVector sum1 = sum0;
+        FloatVector sum2 = sum0;
+        FloatVector sum3 = sum0;
+        FloatVector sum4 = sum0;
+        FloatVector sum5 = sum0;
+        FloatVector sum6 = sum0;
+        FloatVector sum7 = sum0;
+        for (int axis = 0; axis < dimension; axis++) {
+            FloatVector column = FloatVector.fromArray(FLOATS, columns, axis * centreCount + firstCentre);
+            FloatVector difference0 = column.sub(values[row0 + axis]);
+            sum0 = difference0.fma(difference0, sum0);
+            FloatVector difference1 = column.sub(values[row1 + axis]);
+            sum1 = difference1.fma(difference1, sum1);
+            FloatVector difference2 = column.sub(values[row2 + axis]);
+            sum2 = difference2.fma(difference2, sum2);
+            FloatVector difference3 = column.sub(values[row3 + axis]);
+            sum3 = difference3.fma(difference3, sum3);
+            FloatVector difference4 = column.sub(values[row4 + axis]);
+            sum4 = difference4.fma(difference4, sum4);
+            FloatVector difference5 = column.sub(values[row5 + axis]);
+            sum5 = difference5.fma(difference5, sum5);
+            FloatVector difference6 = column.sub(values[row6 + axis]);
+            sum6 = difference6.fma(difference6, sum6);
+            FloatVector difference7 = column.sub(values[row7 + axis]);
+            sum7 = difference7.fma(difference7, sum7);
+        }
+        sum0.intoArray(distances, firstCentre);
+        sum1.intoArray(distances, firstCentre + STRIDE);
+        sum2.intoArray(distances, firstCentre + 2 * STRIDE);
+        sum3.intoArray(distances, firstCentre + 3 * STRIDE);
+        sum4.intoArray(distances, firstCentre + 4 * STRIDE);
+        sum5.intoArray(distances, firstCentre + 5 * STRIDE);
+        sum6.intoArray(distances, firstCentre + 6 * STRIDE);
+        sum7.intoArray(distances, firstCentre + 7 * STRIDE);
+    }
+
+    @Override
+    public int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey) {
+        // With this bias, keys above floorKey stay in order and the others wrap around to larger values.
+        int bias = Integer.MAX_VALUE - floorKey;
+        IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+        for (int centre = 0; centre < STRIDE; centre += LANE_COUNT) {
+            minimum = minimum.min(FloatVector.fromArray(FLOATS, distances, offset + centre)
+                    .reinterpretAsInts()
+                    .and(~INDEX_MASK)
+                    .or(IntVector.fromArray(INTS, KEY_TAGS, centreCount * STRIDE + centre))
+                    .add(bias));
+        }
+        return minimum.reduceLanes(VectorOperators.MIN) - bias;
+    }
+
+    @Override
+    public void addResiduals(
+            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums) {
+        int axis = 0;
+        for (; axis <= dimension - LANE_COUNT; axis += LANE_COUNT) {
+            FloatVector.fromArray(FLOATS, values, rowOffset + axis)
+                    .sub(FloatVector.fromArray(FLOATS, centres, centreOffset + axis))
+                    .fma(scale, ROUNDING_BIAS)
+                    .reinterpretAsInts()
+                    .max(ROUNDING_BIAS_BITS - Kernels.MAX_RESIDUAL)
+                    .min(ROUNDING_BIAS_BITS + Kernels.MAX_RESIDUAL)
+                    .sub(ROUNDING_BIAS_BITS)
+                    .add(IntVector.fromArray(INTS, sums, centreOffset + axis))
+                    .intoArray(sums, centreOffset + axis);
+        }
+        for (; axis < dimension; axis++) {
+            sums[centreOffset + axis] +=
+                    ScalarKernels.quantize(values[rowOffset + axis] - centres[centreOffset + axis], scale);
+        }
+    }
+
+    @Override
+    public void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
+        int dimension = lower.length;
+        int vectorEnd = FLOATS.loopBound(dimension);
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
+                FloatVector coordinates = FloatVector.fromArray(FLOATS, values, row * dimension + axis);
+                coordinates.min(FloatVector.fromArray(FLOATS, lower, axis)).intoArray(lower, axis);
+                coordinates.max(FloatVector.fromArray(FLOATS, upper, axis)).intoArray(upper, axis);
+            }
+        }
+        ScalarKernels.extendBoundsFrom(vectorEnd, values, firstRow, rowCount, lower, upper);
+    }
+}

@@ -1,0 +1,82 @@
+package org.gngtree.core.tree;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.kernel.Hashes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SHA-256 Merkle hash of the logical tree. The root's hash is the tree digest. Upper nodes and subtree nodes use the
+ * same functions, so the digest does not depend on where the upper tree ends.
+ *
+ * <p>An inner node's box is the union of its leaves' boxes, so the leaves' hashes cover it. A row enters through a 64-bit
+ * non-cryptographic hash: the digest identifies a tree and detects faults, but does not authenticate its rows.
+ */
+public final class TreeHash {
+    public static final int SIZE_BYTES = 32;
+
+    private static final byte TAG_EMPTY = 0;
+    private static final byte TAG_LEAF = 1;
+    private static final byte TAG_INNER = 2;
+
+    private TreeHash() {}
+
+    /** Returns the digest of a tree without rows. */
+    public static byte[] hashEmptyTree() {
+        return createDigest(TAG_EMPTY).digest();
+    }
+
+    /**
+     * Hashes int32 dimension, the float32 bounds of {@code box}, then int64 id and int64 row hash of each row, all
+     * little-endian. The rows must be in id order.
+     */
+    public static byte[] hashLeaf(RowBlock rows, int firstRow, int rowCount, Hyperbox box) {
+        int dimension = rows.getDimension();
+        ByteBuffer buffer = Buffers.allocate(Integer.BYTES + 2 * dimension * Float.BYTES + 2 * rowCount * Long.BYTES);
+        buffer.putInt(dimension);
+        Buffers.putFloats(buffer, box.lower());
+        Buffers.putFloats(buffer, box.upper());
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            buffer.putLong(rows.getIds()[row]).putLong(Hashes.hashRow(rows.getValues(), row * dimension, dimension));
+        }
+        return createDigest(TAG_LEAF).digest(buffer.array());
+    }
+
+    /**
+     * Hashes the splitter, then uint8 child index and hash of each non-empty child.
+     *
+     * @param childHashes gives the hash for a child index of {@code splitter}, or null if that child has no rows
+     */
+    public static byte[] hashInnerNode(Splitter splitter, ChildHashes childHashes) {
+        MessageDigest digest = createDigest(TAG_INNER);
+        digest.update(splitter.toBytes());
+        for (int childIndex = 0; childIndex < splitter.getChildCount(); childIndex++) {
+            byte[] childHash = childHashes.getHash(childIndex);
+            if (childHash != null) {
+                digest.update((byte) childIndex);
+                digest.update(childHash);
+            }
+        }
+        return digest.digest();
+    }
+
+    private static MessageDigest createDigest(byte tag) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(tag);
+            return digest;
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the Java platform requires SHA-256", e);
+        }
+    }
+
+    /** The hashes of the children of one node. */
+    @FunctionalInterface
+    public interface ChildHashes {
+        byte @Nullable [] getHash(int childIndex);
+    }
+}
