@@ -10,6 +10,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+      <version>4.0.2</version>
+    </dependency>
+    <dependency>
       <groupId>org.gngtree</groupId>
       <artifactId>gngtree-api</artifactId>
       <version>${project.version}</version>
