@@ -1,0 +1,150 @@
+package org.gngtree.server.config;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Instant;
+import java.util.Date;
+import java.util.UUID;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+import org.gngtree.cluster.system.PemFiles;
+
+/**
+ * The private certificate authority of one cluster. It issues EC P-256 node certificates and is thread-safe.
+ *
+ * <p>Certificates are valid from 1970 to 9999 (RFC 5280, section 4.1.2.5), so that neither a wrong clock nor an expiry
+ * date can disconnect the nodes.
+ */
+final class CertificateAuthority {
+    private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
+    private static final int SERIAL_NUMBER_BITS = 128;
+
+    private final ConfigurationDirectory directory;
+    private final X500Principal subject;
+    private final KeyPair keys;
+
+    private CertificateAuthority(ConfigurationDirectory directory, X500Principal subject, KeyPair keys) {
+        this.directory = directory;
+        this.subject = subject;
+        this.keys = keys;
+    }
+
+    /** Writes the key and the self-signed certificate of a new authority. */
+    static void create(ConfigurationDirectory directory, UUID clusterId) throws IOException {
+        try {
+            var authority =
+                    new CertificateAuthority(directory, new X500Principal("CN=gngtree " + clusterId), generateKeys());
+            X509v3CertificateBuilder certificate = authority
+                    .startCertificate(authority.subject, authority.keys.getPublic())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            writePrivateKey(directory.getCaKeyFile(), authority.keys.getPrivate());
+            authority.writeCertificate(directory.getCaCertificateFile(), certificate);
+        } catch (GeneralSecurityException | OperatorCreationException exception) {
+            throw new IOException("cannot create the certificate authority: " + exception.getMessage(), exception);
+        }
+    }
+
+    static CertificateAuthority open(ConfigurationDirectory directory) throws IOException {
+        if (!Files.exists(directory.getCaKeyFile())) {
+            throw new IOException(directory.getCaKeyFile()
+                    + " does not exist; issue node certificates in the directory that 'gngtree init' created");
+        }
+        X509Certificate certificate = PemFiles.readCertificate(directory.getCaCertificateFile());
+        return new CertificateAuthority(
+                directory,
+                certificate.getSubjectX500Principal(),
+                new KeyPair(certificate.getPublicKey(), PemFiles.readPrivateKey(directory.getCaKeyFile())));
+    }
+
+    /** Writes a new key and a certificate with which {@code node} acts as TLS server and as TLS client. */
+    void issueCredentials(NodeConfiguration node) throws IOException {
+        try {
+            KeyPair nodeKeys = generateKeys();
+            KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+            X509v3CertificateBuilder certificate = startCertificate(
+                            new X500Principal("CN=" + node.name()), nodeKeys.getPublic())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(Extension.subjectAlternativeName, false, listHostNames(node));
+            writePrivateKey(directory.getNodeKeyFile(node.name()), nodeKeys.getPrivate());
+            writeCertificate(directory.getNodeCertificateFile(node.name()), certificate);
+        } catch (GeneralSecurityException | OperatorCreationException exception) {
+            throw new IOException(
+                    "cannot issue the certificate of %s: %s".formatted(node.name(), exception.getMessage()), exception);
+        }
+    }
+
+    /** The loopback names allow HTTPS requests from the node's own machine and through an SSH tunnel. */
+    private static GeneralNames listHostNames(NodeConfiguration node) {
+        return new GeneralNames(Stream.of(node.host(), "localhost", NodeAddress.LOOPBACK_HOST)
+                .distinct()
+                .map(host -> new GeneralName(
+                        NodeAddress.parseLiteral(host).isPresent() ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new));
+    }
+
+    @SuppressWarnings("JavaUtilDate") // The Bouncy Castle builder takes java.util.Date.
+    private X509v3CertificateBuilder startCertificate(X500Principal owner, PublicKey ownerKey)
+            throws GeneralSecurityException, IOException {
+        BigInteger serialNumber = new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom()).add(BigInteger.ONE);
+        var extensions = new JcaX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(
+                        subject, serialNumber, Date.from(Instant.EPOCH), Date.from(NOT_AFTER), owner, ownerKey)
+                .addExtension(Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(ownerKey))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        extensions.createAuthorityKeyIdentifier(keys.getPublic()));
+    }
+
+    private void writeCertificate(Path file, X509v3CertificateBuilder certificate)
+            throws OperatorCreationException, IOException {
+        var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
+        writePem(file, "CERTIFICATE", certificate.build(signer).getEncoded());
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static void writePrivateKey(Path file, PrivateKey key) throws IOException {
+        writePem(file, "PRIVATE KEY", key.getEncoded());
+    }
+
+    private static void writePem(Path file, String label, byte[] contents) throws IOException {
+        StringWriter text = new StringWriter();
+        try (PemWriter writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(label, contents));
+        }
+        PrivateFiles.writeText(file, text.toString());
+    }
+}

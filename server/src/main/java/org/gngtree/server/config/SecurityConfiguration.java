@@ -1,0 +1,41 @@
+package org.gngtree.server.config;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * The SHA-256 hashes of the accepted API tokens, in hexadecimal. Several hashes per role allow token rotation. A token
+ * has 256 random bits, so its hash needs neither a salt nor key stretching.
+ */
+public record SecurityConfiguration(List<String> adminTokenHashes, List<String> queryTokenHashes) {
+    private static final int TOKEN_BYTES = 32;
+
+    public SecurityConfiguration {
+        if (adminTokenHashes == null || queryTokenHashes == null) {
+            throw new IllegalArgumentException("security needs admin_token_hashes and query_token_hashes");
+        }
+        adminTokenHashes = List.copyOf(adminTokenHashes);
+        queryTokenHashes = List.copyOf(queryTokenHashes);
+    }
+
+    public static String hashToken(String token) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JDK has no SHA-256 implementation", exception);
+        }
+    }
+
+    /** The prefix identifies a leaked token and keeps it from being parsed as a command line option. */
+    static String generateToken() {
+        byte[] bytes = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(bytes);
+        return "gng_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+}

@@ -1,0 +1,154 @@
+package org.gngtree.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.gngtree.cluster.system.PemFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the files of a configuration directory. No test opens a socket or resolves a host name. */
+class ClusterInitializerTest {
+    @TempDir
+    Path directory;
+
+    private static List<NodeAddress> parseAddresses(String... addresses) {
+        return Stream.of(addresses).map(NodeAddress::parse).toList();
+    }
+
+    private ClusterConfiguration createMultiMachineCluster() throws IOException {
+        return ClusterInitializer.createCluster(
+                directory, parseAddresses("a.test@east"), parseAddresses("a.test", "192.0.2.1:9000", "[2001:db8::1]"));
+    }
+
+    @Test
+    void createsLoopbackClusterWithoutCredentials() throws IOException {
+        ClusterConfiguration created = ClusterInitializer.createCluster(
+                directory, parseAddresses("127.0.0.1:8000"), parseAddresses("127.0.0.1", "127.0.0.1"));
+
+        assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
+        assertThat(created.nodes())
+                .map(created::getEndpoint)
+                .containsExactly("http://127.0.0.1:8000", "http://127.0.0.1:8003", "http://127.0.0.1:8006");
+        assertThat(created.nodes()).map(NodeConfiguration::getBindHost).containsOnly("127.0.0.1");
+        assertThat(directory.toFile().list()).containsExactly("cluster.json");
+    }
+
+    @Test
+    void createsPrivateCredentialsForOtherHosts() throws Exception {
+        ClusterConfiguration created = createMultiMachineCluster();
+
+        assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
+        assertThat(created.nodes())
+                .map(created::getEndpoint)
+                .containsExactly(
+                        "https://a.test:7400",
+                        "https://a.test:7403",
+                        "https://192.0.2.1:9000",
+                        "https://[2001:db8::1]:7400");
+        assertThat(created.nodes()).map(NodeConfiguration::zone).startsWith("east", "a.test");
+        var files = new ConfigurationDirectory(directory);
+        String adminToken = Files.readString(files.getAdminTokenFile()).strip();
+        assertThat(Files.readString(files.getConfigurationFile()))
+                .doesNotContain(adminToken)
+                .contains(SecurityConfiguration.hashToken(adminToken));
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.skip(1).toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .endsWith("------");
+            }
+        }
+        assertCertifiesHost("worker-1", "192.0.2.1");
+    }
+
+    @Test
+    void addsAndReplacesNodesUnderTheSameAuthority() throws Exception {
+        ClusterConfiguration created = createMultiMachineCluster();
+        String existingKey = Files.readString(new ConfigurationDirectory(directory).getNodeKeyFile("worker-0"));
+
+        ClusterInitializer.addNodes(directory, List.of(), parseAddresses("b.test"));
+        ClusterInitializer.replaceNode(directory, "coordinator-0", NodeAddress.parse("c.test:8000@west"));
+
+        ClusterConfiguration changed = ClusterConfiguration.read(directory);
+        assertThat(changed.clusterId()).isEqualTo(created.clusterId());
+        assertThat(changed.security()).isEqualTo(created.security());
+        assertThat(changed.getNode("coordinator-0").getRaftAddress()).isEqualTo("c.test:8002");
+        assertThat(new ConfigurationDirectory(directory).getNodeKeyFile("worker-0"))
+                .hasContent(existingKey);
+        assertCertifiesHost("worker-3", "b.test");
+        assertCertifiesHost("coordinator-0", "c.test");
+    }
+
+    @Test
+    void refusesToAddNodesWithoutTheAuthorityKey() throws IOException {
+        ClusterConfiguration created = createMultiMachineCluster();
+        Files.delete(directory.resolve("ca.key"));
+
+        assertThatThrownBy(() -> ClusterInitializer.addNodes(directory, List.of(), parseAddresses("b.test")))
+                .hasMessageContaining("ca.key does not exist");
+        assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
+    }
+
+    @Test
+    void refusesToOverwriteCluster() throws IOException {
+        createMultiMachineCluster();
+        String authorityKey = Files.readString(directory.resolve("ca.key"));
+
+        assertThatThrownBy(this::createMultiMachineCluster).hasMessageContaining("already contains");
+        assertThat(directory.resolve("ca.key")).hasContent(authorityKey);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.test:8000, a.test:8002, overlap", "localhost, a.test, cannot reach loopback host"})
+    void refusesInconsistentAddresses(String coordinator, String worker, String expectedMessage) {
+        assertThatThrownBy(() -> ClusterInitializer.createCluster(
+                        directory, parseAddresses(coordinator), parseAddresses(worker)))
+                .hasMessageContaining(expectedMessage);
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a.test:", "a.test:65534", "a.test:0", "https://a.test", "0.0.0.0", "a.test@"})
+    void refusesMalformedAddress(String address) {
+        assertThatThrownBy(() -> NodeAddress.parse(address)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    127.0.0.1            | a.test               | requires the security section
+                    "format_version" : 1 | "format_version" : 2 | has format_version 2
+                    "port" : 7403        | "port" : true        | field 'nodes[1].port' must be a 32-bit integer
+                    "worker-0"           | "../worker-0"        | node name '../worker-0'
+                    "worker-0"           | "coordinator-0"      | two nodes are named
+                    "zone" : "127.0.0.1",| ' '                  | every node needs
+                    "nodes"              | nodes                | malformed JSON at line
+                    """)
+    void namesTheErrorInAnEditedFile(String original, String replacement, String expectedMessage) throws IOException {
+        ClusterInitializer.createCluster(directory, parseAddresses("127.0.0.1"), parseAddresses("127.0.0.1"));
+        Path file = directory.resolve("cluster.json");
+        Files.writeString(file, Files.readString(file).replace(original, replacement));
+
+        assertThatThrownBy(() -> ClusterConfiguration.read(directory))
+                .isInstanceOf(IOException.class)
+                .hasMessageContainingAll(file.toString(), expectedMessage);
+    }
+
+    private void assertCertifiesHost(String nodeName, String host) throws Exception {
+        var files = new ConfigurationDirectory(directory);
+        X509Certificate certificate = PemFiles.readCertificate(files.getNodeCertificateFile(nodeName));
+        certificate.verify(
+                PemFiles.readCertificate(files.getCaCertificateFile()).getPublicKey());
+        assertThat(certificate.getSubjectAlternativeNames())
+                .anyMatch(name -> name.get(1).equals(host));
+    }
+}
