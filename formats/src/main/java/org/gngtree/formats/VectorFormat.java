@@ -1,0 +1,42 @@
+package org.gngtree.formats;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** The supported input formats. The file name's extension, in any letter case, selects one. */
+enum VectorFormat {
+    FBIN,
+    FVECS,
+    NPY;
+
+    static RowReader openReader(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new InvalidVectorFileException(file, "is a directory, not a vector file");
+        }
+        return switch (detectFormat(file)) {
+            case FBIN -> MatrixReader.open(file, FbinFormat::parseLayout);
+            case FVECS -> MatrixReader.open(file, FvecsFormat::parseLayout);
+            case NPY -> MatrixReader.open(file, NpyFormat::parseLayout);
+        };
+    }
+
+    private static VectorFormat detectFormat(Path file) throws InvalidVectorFileException {
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        for (VectorFormat format : values()) {
+            if (name.endsWith(format.getExtension())) {
+                return format;
+            }
+        }
+        String extensions =
+                Arrays.stream(values()).map(VectorFormat::getExtension).collect(Collectors.joining(", "));
+        throw new InvalidVectorFileException(file, "the extension must be one of " + extensions);
+    }
+
+    private String getExtension() {
+        return "." + name().toLowerCase(Locale.ROOT);
+    }
+}
