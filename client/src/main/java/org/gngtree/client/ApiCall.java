@@ -1,0 +1,42 @@
+package org.gngtree.client;
+
+import java.util.UUID;
+import org.gngtree.api.ApiJson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One logical request, which can be sent to any endpoint any number of times.
+ *
+ * @param path the path and query string, already percent-encoded
+ * @param longRunning whether the duration grows with the dataset, so that no fixed timeout suits it
+ */
+record ApiCall(
+        String method,
+        String path,
+        @Nullable Body body,
+        @Nullable String idempotencyKey,
+        boolean longRunning) {
+
+    record Body(String contentType, byte[] bytes) {}
+
+    static ApiCall create(String method, String path) {
+        return new ApiCall(method, path, null, null, false);
+    }
+
+    ApiCall withJson(Object value) {
+        return withBody(new Body("application/json", ApiJson.MAPPER.writeValueAsBytes(value)));
+    }
+
+    ApiCall withBody(Body newBody) {
+        return new ApiCall(method, path, newBody, idempotencyKey, longRunning);
+    }
+
+    /** Uses a new random key if {@code key} is null, so that retries of this call take effect once. */
+    ApiCall withIdempotencyKey(@Nullable String key) {
+        return new ApiCall(method, path, body, key == null ? UUID.randomUUID().toString() : key, longRunning);
+    }
+
+    ApiCall markLongRunning() {
+        return new ApiCall(method, path, body, idempotencyKey, true);
+    }
+}

@@ -1,0 +1,118 @@
+package org.gngtree.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+
+/**
+ * Retries a call across the endpoints. Calls stay with one endpoint until it fails. A retryable failure moves on to
+ * the next one, and a pause with exponential backoff follows each round over the endpoints. Thread-safe.
+ */
+final class FailoverCaller {
+    private static final long INITIAL_BACKOFF_MILLIS = 50;
+
+    /** Limits the backoff to 1.6 s. */
+    private static final int MAX_BACKOFF_DOUBLINGS = 5;
+
+    /** The failover timeout doubles each round, up to this often, so that a call completes when all nodes are slow. */
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    private final ClientOptions options;
+    private final HttpSender sender;
+    private final AtomicInteger currentEndpointIndex;
+
+    /** Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart. */
+    private final AtomicBoolean clusterReached;
+
+    FailoverCaller(ClientOptions options, HttpSender sender) {
+        this(options, sender, 0, new AtomicBoolean());
+    }
+
+    private FailoverCaller(ClientOptions options, HttpSender sender, int endpointIndex, AtomicBoolean clusterReached) {
+        this.options = options;
+        this.sender = sender;
+        this.currentEndpointIndex = new AtomicInteger(endpointIndex);
+        this.clusterReached = clusterReached;
+    }
+
+    FailoverCaller withFirstEndpoint(int endpointIndex) {
+        return new FailoverCaller(
+                options,
+                sender,
+                Math.floorMod(endpointIndex, options.endpoints().size()),
+                clusterReached);
+    }
+
+    /** Returns the first successful response. */
+    HttpResponse<byte[]> executeCall(ApiCall call) {
+        try {
+            return retryCall(call);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the calling thread was interrupted", exception);
+        }
+    }
+
+    private HttpResponse<byte[]> retryCall(ApiCall call) throws InterruptedException {
+        int endpointCount = options.endpoints().size();
+        int endpointIndex = currentEndpointIndex.get();
+        long deadlineNanos = 0;
+        ApiException reportedFailure = null;
+        for (int attemptCount = 1; ; attemptCount++) {
+            int round = (attemptCount - 1) / endpointCount;
+            try {
+                HttpResponse<byte[]> response = attemptCall(options.endpoints().get(endpointIndex), call, round);
+                currentEndpointIndex.set(endpointIndex);
+                return response;
+            } catch (ApiException failure) {
+                if (!failure.getCode().isRetryable()) {
+                    throw failure;
+                }
+                if (reportedFailure == null) {
+                    deadlineNanos = System.nanoTime() + options.retryTimeout().toNanos();
+                }
+                // A node's own explanation says more than another node's silence.
+                if (reportedFailure == null || failure.getCause() == null || reportedFailure.getCause() != null) {
+                    reportedFailure = failure;
+                }
+            }
+            int nextIndex = (endpointIndex + 1) % endpointCount;
+            currentEndpointIndex.compareAndSet(endpointIndex, nextIndex);
+            endpointIndex = nextIndex;
+            boolean roundComplete = attemptCount % endpointCount == 0;
+            if (System.nanoTime() - deadlineNanos >= 0 || (roundComplete && !clusterReached.get())) {
+                throw reportedFailure;
+            }
+            if (roundComplete) {
+                long backoffMillis = INITIAL_BACKOFF_MILLIS << Math.min(round, MAX_BACKOFF_DOUBLINGS);
+                Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+            }
+        }
+    }
+
+    private HttpResponse<byte[]> attemptCall(URI endpoint, ApiCall call, int round) throws InterruptedException {
+        Duration failoverTimeout = options.failoverTimeout().multipliedBy(1L << Math.min(round, MAX_TIMEOUT_DOUBLINGS));
+        HttpResponse<byte[]> response;
+        try {
+            response = options.retryTimeout().isZero()
+                    ? sender.sendOnce(endpoint, call)
+                    : sender.sendWithProbes(endpoint, call, failoverTimeout);
+        } catch (IOException exception) {
+            if (!Responses.isConnectionFailure(exception)) {
+                clusterReached.set(true);
+            }
+            throw Responses.convertFailure(endpoint, exception);
+        }
+        clusterReached.set(true);
+        if (response.statusCode() / 100 != 2) {
+            throw Responses.convertError(response);
+        }
+        return response;
+    }
+}

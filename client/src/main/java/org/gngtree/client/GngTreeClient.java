@@ -1,0 +1,196 @@
+package org.gngtree.client;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.NodeStatus;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.VerifyReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ClusterApi} over HTTP, with failover between endpoints. Thread-safe.
+ *
+ * <p>A call that gets a 503 or no reply is repeated at the next endpoint until {@link ClientOptions#retryTimeout} has
+ * passed. Where a method takes an idempotency key and the caller passes null, all attempts share one generated key.
+ *
+ * {@snippet :
+ * try (GngTreeClient client = new GngTreeClient(ClientOptions.create(List.of("http://127.0.0.1:7400")))) {
+ *     Answer answer = client.runQuery("prints", QueryRequest.createKnn(probe, 10));
+ * }
+ * }
+ */
+public final class GngTreeClient implements ClusterApi, AutoCloseable {
+    private final HttpSender sender;
+    private final FailoverCaller caller;
+
+    private record DatasetList(List<DatasetStatus> datasets) {}
+
+    private record BuildList(List<BuildStatus> builds) {}
+
+    public GngTreeClient(ClientOptions options) {
+        sender = new HttpSender(options);
+        caller = new FailoverCaller(options, sender);
+    }
+
+    private GngTreeClient(HttpSender sender, FailoverCaller caller) {
+        this.sender = sender;
+        this.caller = caller;
+    }
+
+    /**
+     * Returns a view that starts at endpoint {@code endpointIndex}, modulo the endpoint count, and fails over by
+     * itself. Views spread load over the nodes. They share this client's connections and end when it is closed.
+     */
+    public ClusterApi withFirstEndpoint(int endpointIndex) {
+        return new GngTreeClient(sender, caller.withFirstEndpoint(endpointIndex));
+    }
+
+    @Override
+    public ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey) {
+        ApiCall call = createDatasetCall("POST", dataset, "/imports").withJson(request);
+        return fetchRecord(call.withIdempotencyKey(idempotencyKey), ImportSession.class);
+    }
+
+    @Override
+    public void uploadChunk(long importId, int chunkIndex, byte[] rows) {
+        ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex);
+        caller.executeCall(call.withBody(new ApiCall.Body("application/octet-stream", rows)));
+    }
+
+    @Override
+    public DatasetStatus commitImport(long importId, int chunkCount) {
+        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
+        return fetchRecord(ApiCall.create("POST", path), DatasetStatus.class);
+    }
+
+    @Override
+    public void abortImport(long importId) {
+        caller.executeCall(ApiCall.create("DELETE", "/v1/imports/" + importId));
+    }
+
+    @Override
+    public DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey) {
+        ApiCall call = createDatasetCall("POST", dataset, "/generate").withJson(request);
+        return fetchRecord(call.withIdempotencyKey(idempotencyKey).markLongRunning(), DatasetStatus.class);
+    }
+
+    @Override
+    public List<DatasetStatus> listDatasets() {
+        return fetchRecord(ApiCall.create("GET", "/v1/datasets"), DatasetList.class)
+                .datasets();
+    }
+
+    @Override
+    public DatasetStatus getDataset(String dataset) {
+        return fetchRecord(createDatasetCall("GET", dataset, ""), DatasetStatus.class);
+    }
+
+    @Override
+    public void deleteDataset(String dataset) {
+        caller.executeCall(createDatasetCall("DELETE", dataset, ""));
+    }
+
+    @Override
+    public DatasetStatus setRetention(String dataset, int versionCount) {
+        return fetchRecord(
+                createDatasetCall("PUT", dataset, "/retention?version_count=" + versionCount), DatasetStatus.class);
+    }
+
+    @Override
+    public DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
+        ApiCall call = createDatasetCall("POST", dataset, "/rollback?version=" + version);
+        return fetchRecord(call.withIdempotencyKey(idempotencyKey), DatasetStatus.class);
+    }
+
+    @Override
+    public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
+        ApiCall call = createDatasetCall("POST", dataset, "/builds").withJson(request);
+        return fetchRecord(call.withIdempotencyKey(idempotencyKey), BuildStatus.class);
+    }
+
+    @Override
+    public BuildStatus getBuild(long buildId) {
+        return fetchRecord(ApiCall.create("GET", "/v1/builds/" + buildId), BuildStatus.class);
+    }
+
+    @Override
+    public List<BuildStatus> listBuilds() {
+        return fetchRecord(ApiCall.create("GET", "/v1/builds"), BuildList.class).builds();
+    }
+
+    @Override
+    public BuildStatus cancelBuild(long buildId) {
+        return fetchRecord(ApiCall.create("POST", "/v1/builds/" + buildId + "/cancel"), BuildStatus.class);
+    }
+
+    @Override
+    public Answer runQuery(String dataset, QueryRequest request) {
+        return fetchRecord(createDatasetCall("POST", dataset, "/query").withJson(request), Answer.class);
+    }
+
+    @Override
+    public Answer runScan(String dataset, QueryRequest request) {
+        return fetchRecord(
+                createDatasetCall("POST", dataset, "/scan").withJson(request).markLongRunning(), Answer.class);
+    }
+
+    @Override
+    public VerifyReport verifyVersion(String dataset, @Nullable Long version) {
+        String suffix = version == null ? "/verify" : "/verify?version=" + version;
+        return fetchRecord(createDatasetCall("POST", dataset, suffix).markLongRunning(), VerifyReport.class);
+    }
+
+    @Override
+    public NodeStatus getNodeStatus() {
+        return fetchRecord(ApiCall.create("GET", "/v1/node"), NodeStatus.class);
+    }
+
+    @Override
+    public ClusterStatus getClusterStatus() {
+        return fetchRecord(ApiCall.create("GET", "/v1/cluster"), ClusterStatus.class);
+    }
+
+    @Override
+    public void setDraining(String worker, boolean draining) {
+        caller.executeCall(ApiCall.create("PUT", "/v1/nodes/" + encodeName(worker) + "/draining?enabled=" + draining));
+    }
+
+    @Override
+    public void removeNode(String node) {
+        caller.executeCall(ApiCall.create("DELETE", "/v1/nodes/" + encodeName(node)));
+    }
+
+    /** Closes the connections. Calls in progress fail. */
+    @Override
+    public void close() {
+        sender.close();
+    }
+
+    private <T> T fetchRecord(ApiCall call, Class<T> type) {
+        return Responses.parseBody(caller.executeCall(call), type);
+    }
+
+    private static ApiCall createDatasetCall(String method, String dataset, String suffix) {
+        return ApiCall.create(method, "/v1/datasets/" + encodeName(dataset) + suffix);
+    }
+
+    /** Returns the name as one path segment. Empty and dot segments would select another resource. */
+    private static String encodeName(String name) {
+        if (name.isEmpty() || name.equals(".") || name.equals("..")) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "'" + name + "' is not a valid name");
+        }
+        return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

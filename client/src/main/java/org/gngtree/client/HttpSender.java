@@ -1,0 +1,136 @@
+package org.gngtree.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Makes one attempt of a call at one endpoint.
+ *
+ * <p>The kernel of a paused or overloaded node still accepts connections, and a healthy node may need minutes for a
+ * call. To tell the two apart, the sender probes {@code GET /v1/node} while it waits, and gives up if that goes
+ * unanswered.
+ */
+final class HttpSender implements AutoCloseable {
+    private static final ApiCall LIVENESS_PROBE = ApiCall.create("GET", "/v1/node");
+
+    /** The share of the failover timeout that passes before each probe is 1 / this value. */
+    private static final int PROBE_DELAY_DIVISOR = 4;
+
+    private final ClientOptions options;
+    private final HttpClient httpClient;
+
+    HttpSender(ClientOptions options) {
+        this.options = options;
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        if (options.caCertificate() != null) {
+            builder.sslContext(TlsContexts.createTrusting(options.caCertificate()));
+        }
+        httpClient = builder.build();
+    }
+
+    /** Waits up to the request timeout for the complete response. */
+    HttpResponse<byte[]> sendOnce(URI endpoint, ApiCall call) throws IOException, InterruptedException {
+        // HttpRequest.timeout stops counting once the headers have arrived, so it would miss a stalled body.
+        CompletableFuture<HttpResponse<byte[]>> response = startExchange(endpoint, call);
+        try {
+            if (!awaitCompletion(response, options.requestTimeout())) {
+                throw createTimeoutException(options.requestTimeout());
+            }
+            return getResponse(response);
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    /** Waits for the complete response for as long as the node answers probes within {@code failoverTimeout}. */
+    HttpResponse<byte[]> sendWithProbes(URI endpoint, ApiCall call, Duration failoverTimeout)
+            throws IOException, InterruptedException {
+        Duration probeDelay = failoverTimeout.dividedBy(PROBE_DELAY_DIVISOR);
+        long startNanos = System.nanoTime();
+        CompletableFuture<HttpResponse<byte[]>> response = startExchange(endpoint, call);
+        try {
+            while (!awaitCompletion(response, probeDelay)) {
+                if (!call.longRunning()
+                        && System.nanoTime() - startNanos
+                                > options.requestTimeout().toNanos()) {
+                    throw createTimeoutException(options.requestTimeout());
+                }
+                if (!probeEndpoint(endpoint, response, failoverTimeout.minus(probeDelay))) {
+                    throw createTimeoutException(failoverTimeout);
+                }
+            }
+            return getResponse(response);
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    /** Returns whether the pending response or a new probe completes within {@code timeout}. */
+    private boolean probeEndpoint(URI endpoint, CompletableFuture<?> response, Duration timeout)
+            throws InterruptedException {
+        CompletableFuture<?> probe = startExchange(endpoint, LIVENESS_PROBE);
+        CompletableFuture<Boolean> probeAnswered = new CompletableFuture<>();
+        probe.thenRun(() -> probeAnswered.complete(true));
+        CompletableFuture<?> either = CompletableFuture.anyOf(probeAnswered, response);
+        try {
+            return awaitCompletion(either, timeout);
+        } finally {
+            either.cancel(true);
+            probe.cancel(true);
+        }
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> startExchange(URI endpoint, ApiCall call) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint + call.path()));
+        ApiCall.Body body = call.body();
+        if (body == null) {
+            request.method(call.method(), HttpRequest.BodyPublishers.noBody());
+        } else {
+            request.method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body.bytes()));
+            request.header("Content-Type", body.contentType());
+        }
+        if (options.token() != null) {
+            request.header("Authorization", "Bearer " + options.token());
+        }
+        if (call.idempotencyKey() != null) {
+            request.header("Idempotency-Key", call.idempotencyKey());
+        }
+        return httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) throws InterruptedException {
+        try {
+            future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException exception) {
+            return future.isDone();
+        }
+    }
+
+    private static HttpResponse<byte[]> getResponse(CompletableFuture<HttpResponse<byte[]>> response)
+            throws IOException, InterruptedException {
+        try {
+            return response.get();
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception.getCause());
+        }
+    }
+
+    private static HttpTimeoutException createTimeoutException(Duration timeout) {
+        return new HttpTimeoutException("no reply within " + timeout.toMillis() + " ms");
+    }
+}
