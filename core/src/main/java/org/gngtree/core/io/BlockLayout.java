@@ -1,0 +1,28 @@
+package org.gngtree.core.io;
+
+/**
+ * The geometry of a section of fixed-size records. Records are grouped into blocks of at most 1 KiB (or one record),
+ * each followed by its salted CRC32C, so that one record can be read and verified without reading much else.
+ *
+ * @param position the section's offset in the file
+ * @param salt the file's checksum salt
+ */
+public record BlockLayout(long position, int recordSize, int recordCount, long salt) {
+    private static final int TARGET_BLOCK_SIZE = 1024;
+
+    /** Returns the number of records in every block but the last. */
+    public int getBlockRecordCount() {
+        return Math.max(1, TARGET_BLOCK_SIZE / recordSize);
+    }
+
+    /** Returns the size of a full block, including its checksum. */
+    int getBlockSize() {
+        return getBlockRecordCount() * recordSize + Integer.BYTES;
+    }
+
+    long getEndPosition() {
+        return position
+                + (long) recordCount * recordSize
+                + (long) Math.ceilDiv(recordCount, getBlockRecordCount()) * Integer.BYTES;
+    }
+}

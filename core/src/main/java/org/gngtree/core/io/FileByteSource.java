@@ -1,0 +1,91 @@
+package org.gngtree.core.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantLock;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+
+/**
+ * A {@link ByteSource} over a local file, read with pread.
+ *
+ * <p>Interrupting a reader closes a {@link FileChannel} for all threads. This class then reopens the file, so that only
+ * the interrupted read fails.
+ */
+public final class FileByteSource implements ByteSource {
+    private final Path path;
+    private final ReentrantLock reopenLock = new ReentrantLock();
+    private volatile FileChannel channel;
+    private boolean closed; // Guarded by reopenLock.
+
+    private FileByteSource(Path path, FileChannel channel) {
+        this.path = path;
+        this.channel = channel;
+    }
+
+    public static FileByteSource open(Path path) throws IOException {
+        return new FileByteSource(path, FileChannel.open(path));
+    }
+
+    @Override
+    public long getSize() throws IOException {
+        return callChannel(FileChannel::size);
+    }
+
+    @Override
+    public void readFully(long position, ByteBuffer destination) throws IOException {
+        long positionOffset = position - destination.position();
+        while (destination.hasRemaining()) {
+            if (callChannel(current -> current.read(destination, positionOffset + destination.position())) < 0) {
+                throw new CorruptDataException("%s is truncated: cannot read %d bytes at position %d"
+                        .formatted(path, destination.remaining(), positionOffset + destination.position()));
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        reopenLock.lock();
+        try {
+            closed = true;
+            channel.close();
+        } finally {
+            reopenLock.unlock();
+        }
+    }
+
+    private long callChannel(ChannelOperation operation) throws IOException {
+        while (true) {
+            try {
+                return operation.applyTo(channel);
+            } catch (ClosedByInterruptException exception) {
+                throw exception;
+            } catch (ClosedChannelException exception) {
+                reopenChannel(exception);
+            }
+        }
+    }
+
+    private void reopenChannel(ClosedChannelException cause) throws IOException {
+        reopenLock.lock();
+        try {
+            if (closed) {
+                throw cause;
+            }
+            if (!channel.isOpen()) {
+                channel = FileChannel.open(path);
+            }
+        } finally {
+            reopenLock.unlock();
+        }
+    }
+
+    @FunctionalInterface
+    private interface ChannelOperation {
+        long applyTo(FileChannel channel) throws IOException;
+    }
+}

@@ -1,0 +1,72 @@
+package org.gngtree.core.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.gng.Buffers;
+
+/**
+ * Reads the records of {@link BlockLayout} sections through a reusable buffer. {@link #loadRecords} issues one read, and
+ * {@link #locateRecord} verifies a block when a record in it is used. Not thread-safe.
+ */
+public final class RecordReader {
+    /** A read of this size stays in the L2 cache while it is verified and decoded. */
+    private static final int MAX_READ_SIZE = 256 * 1024;
+
+    private ByteBuffer buffer = Buffers.allocate(0);
+    private long salt;
+    private int recordSize;
+    private int blockRecordCount;
+    private int blockSize;
+    private long loadedPosition;
+    private int firstLoadedRecord;
+    private int verifiedBlock;
+
+    /** Returns the largest number of records that one call of {@link #loadRecords} should request. */
+    public static int getMaxLoadCount(BlockLayout layout) {
+        return Math.max(1, MAX_READ_SIZE / layout.getBlockSize()) * layout.getBlockRecordCount();
+    }
+
+    /** Reads the blocks that hold the records from {@code firstRecord} to {@code endRecord}, exclusive. */
+    public void loadRecords(ByteSource source, BlockLayout layout, int firstRecord, int endRecord) throws IOException {
+        Objects.checkFromToIndex(firstRecord, endRecord, layout.recordCount());
+        salt = layout.salt();
+        recordSize = layout.recordSize();
+        blockRecordCount = layout.getBlockRecordCount();
+        blockSize = layout.getBlockSize();
+        int firstBlock = firstRecord / blockRecordCount;
+        firstLoadedRecord = firstBlock * blockRecordCount;
+        loadedPosition = layout.position() + (long) firstBlock * blockSize;
+        verifiedBlock = -1;
+        long endPosition = layout.position() + (long) Math.ceilDiv(endRecord, blockRecordCount) * blockSize;
+        int size = Math.toIntExact(Math.min(endPosition, layout.getEndPosition()) - loadedPosition);
+        if (size > buffer.capacity()) {
+            buffer = Buffers.allocate(Math.max(size, 2 * buffer.capacity()));
+        }
+        source.readFully(loadedPosition, buffer.clear().limit(size));
+        buffer.rewind();
+    }
+
+    /** Verifies the block of a loaded record and returns the record's offset in {@link #getBuffer}. */
+    public int locateRecord(int record) throws CorruptDataException {
+        int block = (record - firstLoadedRecord) / blockRecordCount;
+        int blockOffset = block * blockSize;
+        if (block != verifiedBlock) {
+            int dataSize = Math.min(blockSize, buffer.limit() - blockOffset) - Integer.BYTES;
+            long position = loadedPosition + blockOffset;
+            if (buffer.getInt(blockOffset + dataSize)
+                    != Checksums.computeSaltedCrc(buffer.array(), blockOffset, dataSize, salt, position)) {
+                throw new CorruptDataException("block at position " + position + " fails its checksum");
+            }
+            verifiedBlock = block;
+        }
+        return blockOffset + (record - firstLoadedRecord - block * blockRecordCount) * recordSize;
+    }
+
+    /** Returns the little-endian buffer of the last load. Only located records are verified. */
+    public ByteBuffer getBuffer() {
+        return buffer;
+    }
+}

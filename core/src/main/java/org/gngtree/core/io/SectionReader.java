@@ -1,0 +1,85 @@
+package org.gngtree.core.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.gng.Buffers;
+
+/** Reads the sections of a file in the order in which {@link SectionWriter} wrote them. Not thread-safe. */
+public final class SectionReader {
+    /** The JDK copies a heap read through a cached direct buffer of the same size, so reads are bounded. */
+    private static final int MAX_READ_SIZE = 256 * 1024;
+
+    private final ByteSource source;
+    private final long fileSize;
+    private final long salt;
+    private long position;
+
+    /** Checks that the file starts with {@code expectedHeader}. */
+    public SectionReader(ByteSource source, FileHeader expectedHeader) throws IOException {
+        expectedHeader.checkFile(source);
+        this.source = source;
+        this.fileSize = source.getSize();
+        this.salt = expectedHeader.computeSalt();
+        this.position = expectedHeader.toBytes().length;
+    }
+
+    /** Reads {@code length} bytes at {@code position} to the start of {@code destination}, without verification. */
+    public static void readBytes(ByteSource source, long position, byte[] destination, int length) throws IOException {
+        for (int offset = 0; offset < length; offset += MAX_READ_SIZE) {
+            source.readFully(
+                    position + offset, ByteBuffer.wrap(destination, offset, Math.min(MAX_READ_SIZE, length - offset)));
+        }
+    }
+
+    /** Returns the verified payload of the next frame. */
+    public byte[] readFrame() throws IOException {
+        long framePosition = position;
+        int size = skipFrame();
+        byte[] payload = new byte[size];
+        readBytes(source, framePosition + SectionWriter.FRAME_PREFIX_SIZE, payload, size);
+        ByteBuffer checksum = Buffers.allocate(Integer.BYTES);
+        source.readFully(position - Integer.BYTES, checksum);
+        if (checksum.getInt(0) != Checksums.computeSaltedCrc(payload, 0, size, salt, framePosition)) {
+            throw new CorruptDataException("frame at position " + framePosition + " fails its checksum");
+        }
+        return payload;
+    }
+
+    /** Skips the next frame and returns the size of its payload. */
+    public int skipFrame() throws IOException {
+        ByteBuffer prefix = Buffers.allocate(SectionWriter.FRAME_PREFIX_SIZE);
+        source.readFully(position, prefix);
+        int size = prefix.getInt(0);
+        if (size < 0 || size != ~prefix.getInt(Integer.BYTES)) {
+            throw new CorruptDataException("frame at position " + position + " has a damaged size field");
+        }
+        skipBytes((long) SectionWriter.FRAME_PREFIX_SIZE + size + Integer.BYTES);
+        return size;
+    }
+
+    /** Skips a record section and returns its layout, for use with a {@link RecordReader}. */
+    public BlockLayout skipRecords(int recordSize, int recordCount) throws CorruptDataException {
+        BlockLayout layout = new BlockLayout(position, recordSize, recordCount, salt);
+        skipBytes(layout.getEndPosition() - position);
+        return layout;
+    }
+
+    /** Skips an unframed section and returns its position. */
+    public long skipBytes(long size) throws CorruptDataException {
+        if (size > fileSize - position) {
+            throw new CorruptDataException(
+                    "file is truncated: it has %d bytes, expected at least %d".formatted(fileSize, position + size));
+        }
+        position += size;
+        return position - size;
+    }
+
+    /** Checks that no bytes follow the last section. */
+    public void checkEndOfFile() throws CorruptDataException {
+        if (position != fileSize) {
+            throw new CorruptDataException("file has %d bytes, expected %d".formatted(fileSize, position));
+        }
+    }
+}

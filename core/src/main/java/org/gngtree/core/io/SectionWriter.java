@@ -1,0 +1,78 @@
+package org.gngtree.core.io;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.gngtree.core.gng.Buffers;
+
+/** Writes a file as a header followed by checksummed sections. {@link SectionReader} reads it. Not thread-safe. */
+public final class SectionWriter {
+    static final int FRAME_PREFIX_SIZE = 2 * Integer.BYTES;
+    private static final int WRITE_SIZE = 128 * 1024;
+
+    private final OutputStream output;
+    private final long salt;
+    private long position;
+
+    /** Writes the header. The caller flushes and closes {@code output}. */
+    public SectionWriter(OutputStream output, FileHeader header) throws IOException {
+        this.output = output;
+        this.salt = header.computeSalt();
+        writeBytes(header.toBytes());
+    }
+
+    /** Writes a section that is read as a whole: int32 size, its complement, the payload and its salted CRC32C. */
+    public void writeFrame(byte[] payload) throws IOException {
+        int checksum = Checksums.computeSaltedCrc(payload, 0, payload.length, salt, position);
+        writeBytes(Buffers.allocate(FRAME_PREFIX_SIZE)
+                .putInt(payload.length)
+                .putInt(~payload.length)
+                .array());
+        writeBytes(payload);
+        writeBytes(Buffers.allocate(Integer.BYTES).putInt(checksum).array());
+    }
+
+    /** Writes a {@link BlockLayout} section, calling {@code encoder} for each record in ascending order. */
+    public void writeRecords(int recordSize, int recordCount, RecordEncoder encoder) throws IOException {
+        BlockLayout layout = new BlockLayout(position, recordSize, recordCount, salt);
+        int blockRecordCount = layout.getBlockRecordCount();
+        int blockSize = layout.getBlockSize();
+        long sectionSize = layout.getEndPosition() - position;
+        ByteBuffer buffer = Buffers.allocate((int) Math.min(sectionSize, WRITE_SIZE + blockSize));
+        int offset = 0;
+        for (int record = 0; record < recordCount; ) {
+            int blockOffset = offset;
+            for (int endRecord = record + Math.min(blockRecordCount, recordCount - record);
+                    record < endRecord;
+                    record++) {
+                encoder.encodeRecord(record, buffer, offset);
+                offset += recordSize;
+            }
+            buffer.putInt(
+                    offset,
+                    Checksums.computeSaltedCrc(
+                            buffer.array(), blockOffset, offset - blockOffset, salt, position + blockOffset));
+            offset += Integer.BYTES;
+            if (offset >= WRITE_SIZE || record == recordCount) {
+                output.write(buffer.array(), 0, offset);
+                position += offset;
+                offset = 0;
+            }
+        }
+    }
+
+    /** Writes a section without framing. The caller stores its size and its checksums in a frame. */
+    public void writeBytes(byte[] bytes) throws IOException {
+        for (int offset = 0; offset < bytes.length; offset += WRITE_SIZE) {
+            output.write(bytes, offset, Math.min(WRITE_SIZE, bytes.length - offset));
+        }
+        position += bytes.length;
+    }
+
+    /** Serializes records. */
+    @FunctionalInterface
+    public interface RecordEncoder {
+        /** Stores one record at {@code offset} of the little-endian {@code buffer}, without moving its position. */
+        void encodeRecord(int record, ByteBuffer buffer, int offset);
+    }
+}
