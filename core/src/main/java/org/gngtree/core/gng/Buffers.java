@@ -2,10 +2,18 @@ package org.gngtree.core.gng;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.Consumer;
 
 /** Little-endian buffers and bulk transfers that advance the position, for the encodings of training state and trees. */
 public final class Buffers {
     private Buffers() {}
+
+    /** Returns the {@code size} bytes that {@code writer} writes. */
+    public static byte[] encode(int size, Consumer<ByteBuffer> writer) {
+        byte[] bytes = new byte[size];
+        writer.accept(wrap(bytes));
+        return bytes;
+    }
 
     public static ByteBuffer allocate(int size) {
         return wrap(new byte[size]);
@@ -15,12 +23,12 @@ public final class Buffers {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Allocates space for a uint8 format version, which is written, and {@code size} more bytes. */
-    public static ByteBuffer allocateVersioned(int version, int size) {
-        return allocate(1 + size).put((byte) version);
+    /** Returns a uint8 format version followed by the {@code size} bytes that {@code writer} writes. */
+    public static byte[] encodeVersioned(int version, int size, Consumer<ByteBuffer> writer) {
+        return encode(1 + size, buffer -> writer.accept(buffer.put((byte) version)));
     }
 
-    /** Wraps the result of {@link #allocateVersioned} and consumes the version, which must equal {@code version}. */
+    /** Wraps the result of {@link #encodeVersioned} and consumes the version, which must equal {@code version}. */
     public static ByteBuffer wrapVersioned(byte[] bytes, String formatName, int version) {
         ByteBuffer buffer = wrap(bytes);
         int actualVersion = Byte.toUnsignedInt(buffer.get());

@@ -59,11 +59,11 @@ public final class Splitter {
     }
 
     /** Sets {@code childIndexes[i]} to the child of row {@code rowIndexes[i]}, for i from {@code start} below {@code end}. */
-    public void assignRows(RowBlock rows, int[] rowIndexes, int start, int end, byte[] childIndexes) {
+    public void assignRows(RowBlock rows, int[] rowIndexes, int start, int end, int[] childIndexes) {
         if (centres == null) {
             for (int index = start; index < end; index++) {
                 long range = (rows.getIds()[rowIndexes[index]] - minId) / idsPerChild;
-                childIndexes[index] = (byte) Math.clamp(range, 0, childCount - 1);
+                childIndexes[index] = Math.clamp(range, 0, childCount - 1);
             }
             return;
         }
@@ -72,14 +72,14 @@ public final class Splitter {
             int rowCount = Math.min(NearestCentreFinder.GROUP_SIZE, end - index);
             finder.matchRows(rows.getValues(), rowIndexes, index, rowCount, false);
             for (int slot = 0; slot < rowCount; slot++) {
-                childIndexes[index + slot] = (byte) finder.getNearestCentre(slot);
+                childIndexes[index + slot] = finder.getNearestCentre(slot);
             }
         }
     }
 
     /** Returns the child index of each of {@code rowCount} consecutive rows. */
-    public byte[] assignRows(RowBlock rows, int firstRow, int rowCount) {
-        byte[] childIndexes = new byte[rowCount];
+    public int[] assignRows(RowBlock rows, int firstRow, int rowCount) {
+        int[] childIndexes = new int[rowCount];
         assignRows(rows, IntStream.range(firstRow, firstRow + rowCount).toArray(), 0, rowCount, childIndexes);
         return childIndexes;
     }
@@ -125,9 +125,7 @@ public final class Splitter {
     }
 
     public byte[] toBytes() {
-        ByteBuffer buffer = Buffers.allocate(getSerializedSize());
-        writeTo(buffer);
-        return buffer.array();
+        return Buffers.encode(getSerializedSize(), this::writeTo);
     }
 
     public static Splitter fromBytes(byte[] bytes) {

@@ -29,8 +29,7 @@ interface KernelSet {
     int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey);
 
     /** See {@link Kernels#addResiduals}. */
-    void addResiduals(
-            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums);
+    void addResiduals(float[] values, int rowOffset, float[] centre, float scale, int[] sums);
 
     /** See {@link Kernels#extendBounds}. */
     void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper);

@@ -29,12 +29,10 @@ public final class Kernels {
     public static void warmUp() {}
 
     /**
-     * Adds {@code round((row - centre) * scale)}, saturated at {@link #MAX_RESIDUAL}, to the {@code dimension} entries of
-     * {@code sums} from {@code centreOffset}.
+     * Adds {@code round((row - centre) * scale)}, saturated at {@link #MAX_RESIDUAL}, to {@code sums}.
      */
-    public static void addResiduals(
-            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums) {
-        SELECTED.addResiduals(values, rowOffset, centres, centreOffset, dimension, scale, sums);
+    public static void addResiduals(float[] values, int rowOffset, float[] centre, float scale, int[] sums) {
+        SELECTED.addResiduals(values, rowOffset, centre, scale, sums);
     }
 
     /** Extends {@code lower} and {@code upper} to contain the given rows of the row-major {@code values}. */

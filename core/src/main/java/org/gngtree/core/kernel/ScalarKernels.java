@@ -55,10 +55,9 @@ final class ScalarKernels implements KernelSet {
     }
 
     @Override
-    public void addResiduals(
-            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums) {
-        for (int axis = 0; axis < dimension; axis++) {
-            sums[centreOffset + axis] += quantize(values[rowOffset + axis] - centres[centreOffset + axis], scale);
+    public void addResiduals(float[] values, int rowOffset, float[] centre, float scale, int[] sums) {
+        for (int axis = 0; axis < centre.length; axis++) {
+            sums[axis] += quantize(values[rowOffset + axis] - centre[axis], scale);
         }
     }
 

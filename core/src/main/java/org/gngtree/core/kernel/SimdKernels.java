@@ -103,23 +103,22 @@ final class SimdKernels implements KernelSet {
     }
 
     @Override
-    public void addResiduals(
-            float[] values, int rowOffset, float[] centres, int centreOffset, int dimension, float scale, int[] sums) {
+    public void addResiduals(float[] values, int rowOffset, float[] centre, float scale, int[] sums) {
+        int dimension = centre.length;
         int axis = 0;
         for (; axis <= dimension - LANE_COUNT; axis += LANE_COUNT) {
             FloatVector.fromArray(FLOATS, values, rowOffset + axis)
-                    .sub(FloatVector.fromArray(FLOATS, centres, centreOffset + axis))
+                    .sub(FloatVector.fromArray(FLOATS, centre, axis))
                     .fma(scale, ROUNDING_BIAS)
                     .reinterpretAsInts()
                     .max(ROUNDING_BIAS_BITS - Kernels.MAX_RESIDUAL)
                     .min(ROUNDING_BIAS_BITS + Kernels.MAX_RESIDUAL)
                     .sub(ROUNDING_BIAS_BITS)
-                    .add(IntVector.fromArray(INTS, sums, centreOffset + axis))
-                    .intoArray(sums, centreOffset + axis);
+                    .add(IntVector.fromArray(INTS, sums, axis))
+                    .intoArray(sums, axis);
         }
         for (; axis < dimension; axis++) {
-            sums[centreOffset + axis] +=
-                    ScalarKernels.quantize(values[rowOffset + axis] - centres[centreOffset + axis], scale);
+            sums[axis] += ScalarKernels.quantize(values[rowOffset + axis] - centre[axis], scale);
         }
     }
 

@@ -1,6 +1,5 @@
 package org.gngtree.core.tree;
 
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.gngtree.core.data.RowBlock;
@@ -36,14 +35,16 @@ public final class TreeHash {
      */
     public static byte[] hashLeaf(RowBlock rows, int firstRow, int rowCount, Hyperbox box) {
         int dimension = rows.getDimension();
-        ByteBuffer buffer = Buffers.allocate(Integer.BYTES + 2 * dimension * Float.BYTES + 2 * rowCount * Long.BYTES);
-        buffer.putInt(dimension);
-        Buffers.putFloats(buffer, box.lower());
-        Buffers.putFloats(buffer, box.upper());
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
-            buffer.putLong(rows.getIds()[row]).putLong(Hashes.hashRow(rows.getValues(), row * dimension, dimension));
-        }
-        return createDigest(TAG_LEAF).digest(buffer.array());
+        int size = Integer.BYTES + 2 * dimension * Float.BYTES + 2 * rowCount * Long.BYTES;
+        return createDigest(TAG_LEAF).digest(Buffers.encode(size, buffer -> {
+            buffer.putInt(dimension);
+            Buffers.putFloats(buffer, box.lower());
+            Buffers.putFloats(buffer, box.upper());
+            for (int row = firstRow; row < firstRow + rowCount; row++) {
+                buffer.putLong(rows.getIds()[row])
+                        .putLong(Hashes.hashRow(rows.getValues(), row * dimension, dimension));
+            }
+        }));
     }
 
     /**
