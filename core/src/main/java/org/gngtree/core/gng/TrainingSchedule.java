@@ -38,7 +38,7 @@ final class TrainingSchedule {
         }
         int finalCount = parameters.getTargetChildCount(spec.rowCount());
         int neuronCount = Math.max(2, finalCount / SEED_DIVISOR);
-        addRound(Phase.SEEDING, neuronCount, SEEDING_ROWS_PER_NEURON * neuronCount);
+        addRound(Phase.SEEDING, neuronCount, (long) SEEDING_ROWS_PER_NEURON * neuronCount);
         long minBatchRowCount = Math.min(spec.rowCount() / BATCH_DIVISOR, MAX_BATCH_ROW_COUNT);
         do {
             long batchRowCount = Math.max(minBatchRowCount, (long) GROWTH_ROWS_PER_NEURON * neuronCount);
