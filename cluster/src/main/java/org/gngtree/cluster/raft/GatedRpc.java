@@ -1,0 +1,149 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.gngtree.cluster.raft.RatisOptions.Member;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis' gRPC layer with a {@link MessageGate} on both directions, and with peer addresses that can change. */
+final class GatedRpc implements RaftServerRpc {
+    private final GrpcFactory grpcFactory;
+    private final MessageGate gate;
+    private final Function<String, @Nullable Member> memberLookup;
+    private final RaftServer gatedServer;
+    private final GrpcServicesImpl listener;
+    private final Map<RaftPeerId, RaftPeer> peers = new HashMap<>();
+    private volatile GrpcServicesImpl sender;
+
+    GatedRpc(
+            RaftServer server,
+            GrpcFactory grpcFactory,
+            MessageGate gate,
+            Function<String, @Nullable Member> memberLookup) {
+        this.grpcFactory = grpcFactory;
+        this.gate = gate;
+        this.memberLookup = memberLookup;
+        gatedServer = createGatedServer(server, gate);
+        listener = (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer);
+        sender = listener;
+    }
+
+    GrpcServicesImpl getSender() {
+        return sender;
+    }
+
+    /** Replaces the connection to {@code member}, which may be half-open, in a long backoff or to an old address. */
+    void reconnectPeer(Member member) {
+        RaftPeer peer = RatisSettings.createPeer(member);
+        GrpcServicesImpl previousSender;
+        boolean moved;
+        synchronized (this) {
+            previousSender = sender;
+            RaftPeer previousPeer = peers.put(peer.getId(), peer);
+            moved = previousPeer != null && !previousPeer.getAddress().equals(peer.getAddress());
+            // Ratis never updates a peer's address, so a second instance, which is not started, takes over the sending.
+            GrpcServicesImpl newSender = moved ? (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer) : sender;
+            newSender.addRaftPeers(peers.values());
+            sender = newSender;
+        }
+        if (moved) {
+            previousSender.getProxies().close();
+        } else {
+            previousSender.getProxies().resetProxy(peer.getId());
+        }
+    }
+
+    /** Prefers a member's current address to the one in the log. */
+    @Override
+    public synchronized void addRaftPeers(Collection<RaftPeer> newPeers) {
+        for (RaftPeer peer : newPeers) {
+            Member member = memberLookup.apply(peer.getId().toString());
+            peers.putIfAbsent(peer.getId(), member == null ? peer : RatisSettings.createPeer(member));
+        }
+        sender.addRaftPeers(peers.values());
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        gate.checkCandidacy(request);
+        return sender.requestVote(request);
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        return sender.appendEntries(request);
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+        return sender.installSnapshot(request);
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return sender.startLeaderElection(request);
+    }
+
+    @Override
+    public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {
+        sender.handleException(peerId, exception, reconnect);
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return listener.getRpcType();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return listener.getInetSocketAddress();
+    }
+
+    @Override
+    public void start() throws IOException {
+        listener.start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        sender.getProxies().close();
+    }
+
+    /** Exposes only the three messages between members; Ratis' client and administration services are refused. */
+    private static RaftServer createGatedServer(RaftServer server, MessageGate gate) {
+        return (RaftServer) Proxy.newProxyInstance(
+                RaftServer.class.getClassLoader(),
+                new Class<?>[] {RaftServer.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "requestVote" -> gate.handleVoteRequest((RequestVoteRequestProto) arguments[0]);
+                    case "appendEntriesAsync" -> gate.handleAppendRequest((AppendEntriesRequestProto) arguments[0]);
+                    case "installSnapshot" -> gate.handleSnapshotRequest((InstallSnapshotRequestProto) arguments[0]);
+                    case "getId" -> server.getId();
+                    case "getProperties" -> server.getProperties();
+                    default ->
+                        throw new UnsupportedOperationException("the Raft port does not serve " + method.getName());
+                });
+    }
+}

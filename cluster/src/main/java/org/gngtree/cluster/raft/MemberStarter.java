@@ -1,0 +1,123 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a member from unverified files to a running Ratis server. Every start is treated as a start from an old copy
+ * of the disk: the Raft port stays closed until a sufficient {@link PollResult} has supplied the term and the vote
+ * floor of the {@link MessageGate}. journal/coordinator-rejoin.md has the safety argument.
+ */
+final class MemberStarter implements PeerPoller.LocalMember {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberStarter.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
+
+    private final RatisOptions options;
+    private final MemberStorage storage;
+    private final PeerPoller poller;
+    private final Consumer<Throwable> failureHandler;
+    private volatile @Nullable RatisMember member;
+
+    MemberStarter(RatisOptions options, ReplicatedLog.Peers peers, Consumer<Throwable> failureHandler)
+            throws IOException {
+        this.options = options;
+        this.failureHandler = failureHandler;
+        storage = MemberStorage.openStorage(options, false);
+        poller = new PeerPoller(options, peers, this);
+    }
+
+    PeerPoller getPoller() {
+        return poller;
+    }
+
+    /** Polls until the result is sufficient; returns null if {@code stopSignal} comes first. */
+    @Nullable
+    PollResult awaitSufficientPoll(CountDownLatch stopSignal) throws InterruptedException {
+        long reportNanos = System.nanoTime();
+        do {
+            PollResult poll = poller.pollMembers(0);
+            if (poll.isSufficient() && !poll.getMissingNames().isEmpty()) {
+                // A missing member may hold a vote or an acknowledgement that this disk has forgotten. Its term is at
+                // most one above the poll's, so two terms later it can complete neither an election nor a commit.
+                poll = poller.pollMembers(poll.getMaxTerm() + 2);
+            }
+            if (poll.isSufficient()) {
+                return poll;
+            }
+            if (System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos()) {
+                reportNanos = System.nanoTime();
+                LOGGER.warn(
+                        "{} cannot vote until more of the coordinators {} reply. Log positions: {}",
+                        options.name(),
+                        poll.getMissingNames(),
+                        poll.describePositions());
+            }
+        } while (!stopSignal.await(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+        return null;
+    }
+
+    synchronized RatisMember startMember(PollResult poll, ReplicatedLog.StateMachine stateMachine) throws IOException {
+        LOGGER.info(
+                "{} joins the Raft group in term {}. Log positions: {}",
+                options.name(),
+                poll.getMaxTerm(),
+                poll.describePositions());
+        LogPosition position = storage.getState().position();
+        if (!position.equals(LogPosition.EMPTY)
+                && Epochs.getEpoch(position.term())
+                        < Epochs.getEpoch(poll.getBestState().position().term())) {
+            LOGGER.warn("{} discards its log, which a forced recovery has superseded", options.name());
+            storage.discardLog();
+        }
+        storage.raiseTerm(poll.getMaxTerm());
+        RatisMember started = new RatisMember(options, poll, stateMachine, poller::findMember, failureHandler);
+        member = started;
+        // Polls report the stored state until here, so no message may change the state earlier.
+        started.getGate().setOpen(true);
+        return started;
+    }
+
+    @Override
+    public boolean isStarted() {
+        return member != null;
+    }
+
+    @Override
+    public MemberState getState() {
+        RatisMember started = member;
+        return started == null ? storage.getState() : started.getState();
+    }
+
+    @Override
+    public synchronized void raiseTerm(long term) throws IOException {
+        if (member != null) {
+            member.getGate().raiseTerm(term);
+        } else if (Epochs.getEpoch(term) == Epochs.getEpoch(storage.getState().term())) {
+            storage.raiseTerm(term);
+        }
+    }
+
+    @Override
+    public void observePeer(PeerMessage message, boolean reconnected) {
+        RatisMember started = member;
+        if (started == null) {
+            return;
+        }
+        if (Epochs.getEpoch(message.state().position().term())
+                > started.getGate().getEpoch()) {
+            failureHandler.accept(
+                    new IOException("a forced recovery has superseded the log of %s, as %s reports; restart it"
+                            .formatted(options.name(), message.sender().name())));
+        } else {
+            started.observePeer(message, reconnected);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.util.FileUtils;
+import org.gngtree.core.data.CorruptDataException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A member's files while Ratis is not running: repairs them, reports their state and adopts a term. */
+final class MemberStorage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberStorage.class);
+    private static final Pattern TERM_PROPERTY = Pattern.compile("^term=(\\d{1,18})$", Pattern.MULTILINE);
+
+    private final RatisOptions options;
+    private final StorageLayout layout;
+    private volatile MemberState state;
+
+    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) {
+        this.options = options;
+        this.layout = layout;
+        this.state = state;
+    }
+
+    /**
+     * Reduces the files to their consistent prefix and makes them durable.
+     *
+     * @param allowLoss whether to drop damaged entries although no other member can supply them
+     */
+    static MemberStorage openStorage(RatisOptions options, boolean allowLoss) throws IOException {
+        StorageLayout layout = StorageLayout.fromOptions(options);
+        Files.createDirectories(layout.getLogDirectory());
+        Files.createDirectories(layout.getSnapshotDirectory());
+        StorageScan scan = StorageScan.scanFiles(layout);
+        List<String> voters = listNames(scan.getConfiguration().getPeersList());
+        if (scan.damaged()) {
+            if (!allowLoss && (voters.isEmpty() ? options.getMemberNames() : voters).size() == 1) {
+                throw new CorruptDataException(
+                        "the Raft log in %s is damaged after position (%s) and the group has no other member; restore the directory, or force a recovery to drop the damaged entries"
+                                .formatted(options.directory(), scan.getPosition()));
+            }
+            LOGGER.warn(
+                    "The Raft log in {} is damaged after position ({}); dropping the later entries",
+                    options.directory(),
+                    scan.getPosition());
+            copyToBackup(layout);
+        }
+        long term = readTerm(layout, scan.getPosition().term());
+        MemberStorage storage = new MemberStorage(
+                options,
+                layout,
+                new MemberState(
+                        term,
+                        scan.getPosition(),
+                        voters,
+                        listNames(scan.getConfiguration().getOldPeersList())));
+        storage.retainFiles(scan);
+        return storage;
+    }
+
+    MemberState getState() {
+        return state;
+    }
+
+    void raiseTerm(long term) throws IOException {
+        if (term > state.term()) {
+            writeTerm(term);
+            state = state.withTerm(term);
+        }
+    }
+
+    /** Drops a log that a forced recovery has superseded. */
+    void discardLog() throws IOException {
+        copyToBackup(layout);
+        retainFiles(new StorageScan(null, List.of(), false));
+        state = new MemberState(state.term(), LogPosition.EMPTY, List.of(), List.of());
+    }
+
+    /** Starts a new epoch whose first entry makes this member the only voter. The storage must be opened again. */
+    void appendRecoveryEntry() throws IOException {
+        List<String> names = options.getMemberNames();
+        long term = Epochs.getRecoveryTerm(state.term(), names.indexOf(options.name()), names.size());
+        RaftPeer voter = RatisSettings.createPeer(options.getLocalMember());
+        SegmentFile.writeFile(
+                layout.getLogDirectory(),
+                LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(state.position().index() + 1)
+                        .setConfigurationEntry(
+                                RaftConfigurationProto.newBuilder().addPeers(voter.getRaftPeerProto()))
+                        .build());
+    }
+
+    /** Deletes everything but the scanned log, and regenerates the files that Ratis stores without a checksum. */
+    private void retainFiles(StorageScan scan) throws IOException {
+        Set<Path> retained = new HashSet<>(Set.of(
+                layout.groupDirectory(),
+                layout.getLogDirectory(),
+                layout.getSnapshotDirectory(),
+                layout.getTermFile()));
+        writeTerm(state.term());
+        SnapshotFile snapshot = scan.snapshot();
+        if (snapshot != null) {
+            retained.add(snapshot.writeFile(layout.getSnapshotDirectory()));
+            DurableFiles.writeFile(
+                    layout.getConfigurationFile(), snapshot.configuration().toByteArray());
+            retained.add(layout.getConfigurationFile());
+            DurableFiles.syncPath(layout.groupDirectory());
+        }
+        for (SegmentFile segment : scan.segments()) {
+            retained.add(segment.closeFile());
+        }
+        for (Path path : DurableFiles.listTree(layout.groupDirectory()).reversed()) {
+            if (!retained.contains(path)) {
+                Files.delete(path);
+            }
+        }
+        // After a process crash, entries may exist only in the page cache, yet Ratis counts all of them as durable.
+        DurableFiles.syncTree(layout.groupDirectory());
+        DurableFiles.syncPath(options.directory());
+        DurableFiles.syncPath(options.directory().resolve(".."));
+    }
+
+    /** Records a vote for this member, because an earlier process may have voted in {@code term}. */
+    private void writeTerm(long term) throws IOException {
+        String content = "term=" + term + "\nvotedFor=" + options.name() + "\n";
+        DurableFiles.writeFile(layout.getTermFile(), content.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns {@code logTerm} if the stored term is missing or implausible. The poll restores the actual term. */
+    private static long readTerm(StorageLayout layout, long logTerm) throws IOException {
+        if (!Files.exists(layout.getTermFile())) {
+            return logTerm;
+        }
+        Matcher property = TERM_PROPERTY.matcher(Files.readString(layout.getTermFile(), StandardCharsets.ISO_8859_1));
+        long term = property.find() ? Long.parseLong(property.group(1)) : 0;
+        return Epochs.getEpoch(term) == Epochs.getEpoch(logTerm) ? Math.max(term, logTerm) : logTerm;
+    }
+
+    private static void copyToBackup(StorageLayout layout) throws IOException {
+        FileUtils.deleteFully(layout.getBackupDirectory());
+        for (Path path : DurableFiles.listTree(layout.groupDirectory())) {
+            Files.copy(
+                    path,
+                    layout.getBackupDirectory().resolve(layout.groupDirectory().relativize(path)));
+        }
+    }
+
+    private static List<String> listNames(List<RaftPeerProto> peers) {
+        return peers.stream().map(peer -> peer.getId().toStringUtf8()).toList();
+    }
+}

@@ -1,0 +1,68 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a member that Ratis has closed or whose storage hangs. A leader commits only what it has flushed itself but
+ * keeps sending heartbeats, so without this class its hung disk would block the whole group.
+ */
+final class MemberWatchdog {
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final int STEP_DOWN_CHECK_COUNT = 10;
+    private static final int FAILURE_CHECK_COUNT = 120;
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberWatchdog.class);
+
+    private final RatisMember member;
+    private final StallDetector detector = new StallDetector();
+    private CompletableFuture<StallDetector.Progress> progress;
+
+    MemberWatchdog(RatisMember member) {
+        this.member = member;
+        progress = readProgress(member.getDivision());
+    }
+
+    /** Called once per {@link #CHECK_INTERVAL}. Throws an exception if the member has failed. */
+    void checkMember() throws IOException {
+        RaftServer.Division division = member.getDivision();
+        if (!division.getInfo().isAlive()) {
+            throw new IOException("Ratis has closed the member " + division.getId());
+        }
+        StallDetector.Progress current = progress.getNow(null);
+        int stalledCheckCount = detector.recordCheck(current);
+        if (current != null) {
+            progress = readProgress(division);
+        }
+        if (stalledCheckCount >= FAILURE_CHECK_COUNT) {
+            throw new IOException("the Raft storage has made no progress for "
+                    + CHECK_INTERVAL.multipliedBy(stalledCheckCount).toSeconds() + " s: " + current);
+        }
+        boolean stalled = stalledCheckCount >= STEP_DOWN_CHECK_COUNT;
+        member.getGate().setStalled(stalled);
+        if (stalled
+                && division.getInfo().isLeader()
+                && division.getRaftConf().getCurrentPeers().size() > 1) {
+            LOGGER.warn("The Raft storage is stalled; stepping down: {}", current);
+            RatisMember.stepDown(division);
+        }
+        member.snapshotIfLogIsLarge();
+    }
+
+    /** Reading needs a lock that a thread blocked on the disk may hold. */
+    private static CompletableFuture<StallDetector.Progress> readProgress(RaftServer.Division division) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return StallDetector.Progress.readProgress(division);
+                    } catch (IOException exception) {
+                        throw new UncheckedIOException(exception);
+                    }
+                },
+                RatisMember.BACKGROUND);
+    }
+}

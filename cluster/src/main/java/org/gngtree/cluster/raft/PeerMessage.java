@@ -1,0 +1,37 @@
+package org.gngtree.cluster.raft;
+
+import java.util.UUID;
+import org.gngtree.cluster.raft.RatisOptions.Member;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * A request or reply of the state poll, encoded as CBOR.
+ *
+ * @param incarnation identifies the sender's process
+ * @param started whether the sender's Raft port is open
+ * @param minTerm in a request, the term that the receiver must durably reach before it replies
+ */
+record PeerMessage(
+        int formatVersion,
+        UUID clusterId,
+        Member sender,
+        UUID incarnation,
+        boolean started,
+        MemberState state,
+        long minTerm) {
+    static final int FORMAT_VERSION = 1;
+    private static final CBORMapper MAPPER = new CBORMapper();
+
+    static PeerMessage fromBytes(byte[] bytes, UUID expectedClusterId) {
+        PeerMessage message = MAPPER.readValue(bytes, PeerMessage.class);
+        if (message.formatVersion != FORMAT_VERSION || !expectedClusterId.equals(message.clusterId)) {
+            throw new IllegalArgumentException("peer message has formatVersion %d and clusterId %s; expected %d and %s"
+                    .formatted(message.formatVersion, message.clusterId, FORMAT_VERSION, expectedClusterId));
+        }
+        return message;
+    }
+
+    byte[] toBytes() {
+        return MAPPER.writeValueAsBytes(this);
+    }
+}

@@ -1,0 +1,118 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.gngtree.cluster.raft.RatisOptions.Member;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges states with the other coordinators over the node transport, which works while Raft ports are closed.
+ * Every message carries its sender's addresses, so a replaced or added coordinator is found without a restart of the
+ * others.
+ */
+final class PeerPoller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerPoller.class);
+    private static final long REPLY_TIMEOUT_SECONDS = 3;
+
+    private final RatisOptions options;
+    private final ReplicatedLog.Peers peers;
+    private final LocalMember localMember;
+    private final UUID incarnation = UUID.randomUUID();
+    private final Map<String, Member> members = new ConcurrentHashMap<>();
+    /** The incarnations of the started members that replied to the latest poll. */
+    private final Map<String, UUID> connectedIncarnations = new ConcurrentHashMap<>();
+
+    PeerPoller(RatisOptions options, ReplicatedLog.Peers peers, LocalMember localMember) {
+        this.options = options;
+        this.peers = peers;
+        this.localMember = localMember;
+        options.members().forEach(member -> members.put(member.name(), member));
+    }
+
+    @Nullable
+    Member findMember(String name) {
+        return members.get(name);
+    }
+
+    /** Blocks until every member has replied or timed out. Members that reply have reached {@code minTerm}. */
+    PollResult pollMembers(long minTerm) {
+        byte[] request = createMessage(minTerm);
+        Map<String, MemberState> states = new ConcurrentHashMap<>();
+        CompletableFuture.allOf(members.values().stream()
+                        .filter(member -> !member.name().equals(options.name()))
+                        .map(member -> peers.sendMessage(member.transportAddress(), request)
+                                .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                                .thenAccept(reply -> states.put(member.name(), acceptReply(member, reply, minTerm)))
+                                .exceptionally(error -> {
+                                    LOGGER.debug("No state from {}: {}", member.name(), error.toString());
+                                    connectedIncarnations.remove(member.name());
+                                    return null;
+                                }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        states.put(options.name(), localMember.getState());
+        return new PollResult(states, options.getMemberNames());
+    }
+
+    byte[] answerRequest(byte[] bytes) throws IOException {
+        PeerMessage request = PeerMessage.fromBytes(bytes, options.clusterId());
+        if (request.sender().name().equals(options.name())) {
+            throw new IOException("received a poll from another coordinator named " + options.name());
+        }
+        observeSender(request);
+        if (localMember.getState().term() < request.minTerm()) {
+            localMember.raiseTerm(request.minTerm());
+        }
+        return createMessage(0);
+    }
+
+    private MemberState acceptReply(Member destination, byte[] bytes, long minTerm) {
+        PeerMessage reply = PeerMessage.fromBytes(bytes, options.clusterId());
+        if (!reply.sender().name().equals(destination.name()) || reply.state().term() < minTerm) {
+            throw new IllegalStateException("reply is from %s in term %d; expected %s in term %d or later"
+                    .formatted(reply.sender().name(), reply.state().term(), destination.name(), minTerm));
+        }
+        observeSender(reply);
+        return reply.state();
+    }
+
+    private void observeSender(PeerMessage message) {
+        String name = message.sender().name();
+        members.put(name, message.sender());
+        boolean reconnected = message.started()
+                && !message.incarnation().equals(connectedIncarnations.put(name, message.incarnation()));
+        localMember.observePeer(message, reconnected);
+    }
+
+    private byte[] createMessage(long minTerm) {
+        return new PeerMessage(
+                        PeerMessage.FORMAT_VERSION,
+                        options.clusterId(),
+                        options.getLocalMember(),
+                        incarnation,
+                        localMember.isStarted(),
+                        localMember.getState(),
+                        minTerm)
+                .toBytes();
+    }
+
+    /** This process's member. */
+    interface LocalMember {
+        boolean isStarted();
+
+        MemberState getState();
+
+        /** Durably moves to {@code term}, unless the current term is as high, and casts no further vote in it. */
+        void raiseTerm(long term) throws IOException;
+
+        /** Must not block. {@code reconnected} is true if the sender has just started or become reachable again. */
+        void observePeer(PeerMessage message, boolean reconnected);
+    }
+}

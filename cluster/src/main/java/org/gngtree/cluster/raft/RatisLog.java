@@ -1,0 +1,194 @@
+package org.gngtree.cluster.raft;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated log on Apache Ratis. Acknowledged commands survive any crashes, together with one disk that comes
+ * back empty, damaged or as an old copy.
+ *
+ * <p>A member starts once a majority plus one of the group, at most all of it, has reported its state. A running
+ * coordinator that is not in the group is added by the leader. All timeouts use the monotonic clock.
+ */
+public final class RatisLog implements ReplicatedLog, Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final RatisOptions options;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private volatile @Nullable Thread supervisor;
+    private volatile @Nullable PeerPoller poller;
+    private volatile @Nullable RatisMember member;
+
+    public RatisLog(RatisOptions options) {
+        this.options = options;
+    }
+
+    /**
+     * The operator's override for a group that cannot reach its quorum any more: makes this stopped coordinator the
+     * only voter, with the log that it has. Other coordinators discard their logs and join when they start. Commands
+     * that are not in this coordinator's log are lost.
+     *
+     * @return a description of the last entry that was kept
+     */
+    public static String forceRecovery(RatisOptions options) throws IOException {
+        MemberStorage storage = MemberStorage.openStorage(options, true);
+        LogPosition position = storage.getState().position();
+        if (position.equals(LogPosition.EMPTY)) {
+            throw new IOException("the Raft log in " + options.directory()
+                    + " is empty; force the recovery on a coordinator that has data");
+        }
+        storage.appendRecoveryEntry();
+        return position.toString();
+    }
+
+    @Override
+    public void startMember(StateMachine stateMachine, Peers peers) {
+        supervisor = Thread.ofPlatform().name("raft-supervisor").daemon().start(() -> runMember(stateMachine, peers));
+    }
+
+    @Override
+    public OptionalLong getLeaderTerm() {
+        RatisMember running = findRunningMember();
+        return running == null ? OptionalLong.empty() : running.getLeaderTerm();
+    }
+
+    @Override
+    public boolean isVoting() {
+        RatisMember running = findRunningMember();
+        return running != null && running.isVoting();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> appendCommand(byte[] command) {
+        return callMember(running -> running.appendCommand(command));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitReadBarrier() {
+        return callMember(RatisMember::awaitReadBarrier);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeMember(String name) {
+        return callMember(running -> running.removeMember(name));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> handlePeerMessage(byte[] message) {
+        PeerPoller current = poller;
+        if (current == null || stopped.get()) {
+            return createNotRunningFailure();
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return current.answerRequest(message);
+                    } catch (IOException exception) {
+                        throw new CompletionException(exception);
+                    }
+                },
+                RatisMember.BACKGROUND);
+    }
+
+    /** Stops the member and waits until it has released its port and its files. */
+    @Override
+    public void close() throws IOException {
+        stopMember();
+        Thread thread = supervisor;
+        try {
+            if (thread != null && !thread.join(CLOSE_TIMEOUT)) {
+                throw new IOException("the Raft member " + options.name() + " did not stop within "
+                        + CLOSE_TIMEOUT.toSeconds() + " s");
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while stopping the Raft member " + options.name());
+        }
+    }
+
+    private void runMember(StateMachine stateMachine, Peers peers) {
+        try {
+            MemberStarter starter = new MemberStarter(options, peers, this::reportFailure);
+            poller = starter.getPoller();
+            PollResult poll = starter.awaitSufficientPoll(stopSignal);
+            if (poll != null) {
+                try (RatisMember started = starter.startMember(poll, stateMachine)) {
+                    member = started;
+                    RatisMember.BACKGROUND.execute(
+                            () -> repeatUntilStopped(POLL_INTERVAL, () -> pollMembers(starter.getPoller(), started)));
+                    repeatUntilStopped(MemberWatchdog.CHECK_INTERVAL, new MemberWatchdog(started)::checkMember);
+                }
+            }
+        } catch (Throwable error) {
+            reportFailure(error);
+        }
+    }
+
+    /** Later polls announce this member's addresses, detect reconnected peers and keep the vote floor reachable. */
+    private static void pollMembers(PeerPoller poller, RatisMember member) {
+        PollResult poll = poller.pollMembers(0);
+        if (poll.isSufficient()) {
+            member.getGate().lowerVoteFloor(poll.getBestState().position());
+        }
+    }
+
+    private void repeatUntilStopped(Duration interval, CheckedRunnable<IOException> task) {
+        try {
+            do {
+                task.run();
+            } while (!stopSignal.await(interval.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (Throwable error) {
+            reportFailure(error);
+        }
+    }
+
+    private void reportFailure(Throwable cause) {
+        if (stopMember()) {
+            LOGGER.error("The Raft member {} has failed", options.name(), cause);
+            // The caller may be a Ratis thread that holds locks.
+            Thread.ofPlatform().name("raft-failure").start(options.onFatalError());
+        }
+    }
+
+    /** Returns whether this call was the first to stop the member. */
+    private boolean stopMember() {
+        boolean first = stopped.compareAndSet(false, true);
+        RatisMember started = member;
+        if (started != null) {
+            started.getGate().setOpen(false);
+        }
+        stopSignal.countDown();
+        return first;
+    }
+
+    private @Nullable RatisMember findRunningMember() {
+        return stopped.get() ? null : member;
+    }
+
+    private <T> CompletableFuture<T> callMember(Function<RatisMember, CompletableFuture<T>> call) {
+        RatisMember running = findRunningMember();
+        return running == null ? createNotRunningFailure() : call.apply(running);
+    }
+
+    private <T> CompletableFuture<T> createNotRunningFailure() {
+        return CompletableFuture.failedFuture(new IOException("the Raft member " + options.name() + " is not running"));
+    }
+}

@@ -1,0 +1,303 @@
+package org.gngtree.cluster.raft;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.gngtree.cluster.raft.RatisOptions.Member;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running Ratis server with one group. Requests are submitted to it directly, without a Ratis client. */
+final class RatisMember implements Closeable {
+    /** Runs blocking calls and callers' dependent actions, which must stay off Ratis' threads. */
+    static final Executor BACKGROUND =
+            task -> Thread.ofVirtual().name("raft-background").start(task);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RatisMember.class);
+    private static final long REQUEST_TIMEOUT_SECONDS = 60;
+
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RaftGroupId groupId;
+    private final MessageGate gate;
+    private final StateMachineAdapter adapter;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong nextCallId = new AtomicLong();
+    /** Submission can block. One thread keeps the commands in call order. */
+    private final ExecutorService submitter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-submitter").daemon().factory());
+
+    private final ReadBarrier readBarrier = new ReadBarrier(() -> appendMessage(StateMachineAdapter.BARRIER));
+    private final AtomicBoolean addingMember = new AtomicBoolean();
+
+    /** Starts the server, with a closed gate, on storage that has adopted the term of {@code poll}. */
+    RatisMember(
+            RatisOptions options,
+            PollResult poll,
+            ReplicatedLog.StateMachine stateMachine,
+            Function<String, @Nullable Member> memberLookup,
+            Consumer<Throwable> failureHandler)
+            throws IOException {
+        StorageLayout layout = StorageLayout.fromOptions(options);
+        DirectorySynchronizer synchronizer = new DirectorySynchronizer(layout);
+        groupId = RaftGroupId.valueOf(options.clusterId());
+        gate = new MessageGate(
+                options.name(), poll.getMaxTerm(), poll.getBestState().position(), synchronizer, failureHandler);
+        adapter = new StateMachineAdapter(stateMachine, layout, synchronizer, gate);
+        Parameters parameters = new Parameters();
+        parameters.put(
+                GatedRpcType.FACTORY_PARAMETER,
+                new GatedRpcType.Factory(RatisSettings.createGrpcFactory(options), gate, memberLookup),
+                ServerFactory.class);
+        // By default, Ratis calls System.exit if the port is in use.
+        ExitUtils.disableSystemExit();
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(options.name()))
+                .setGroup(RaftGroup.valueOf(groupId, listInitialPeers(options.name(), poll.getVoters(), memberLookup)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(adapter)
+                .setProperties(RatisSettings.createProperties(options))
+                .setParameters(parameters)
+                .build();
+        division = server.getDivision(groupId);
+        gate.setDivision(division);
+        try {
+            server.start();
+        } catch (IOException | RuntimeException exception) {
+            division.close();
+            throw exception;
+        }
+    }
+
+    /** Makes {@code division} a follower if it is the leader. This needs no disk access. */
+    static void stepDown(RaftServer.Division division) {
+        BACKGROUND.execute(() -> {
+            try {
+                division.getRaftServer()
+                        .transferLeadershipAsync(new TransferLeadershipRequest(
+                                ClientId.randomId(),
+                                division.getId(),
+                                division.getMemberId().getGroupId(),
+                                0,
+                                null,
+                                0));
+            } catch (IOException exception) {
+                LOGGER.debug("{} did not step down", division.getId(), exception);
+            }
+        });
+    }
+
+    RaftServer.Division getDivision() {
+        return division;
+    }
+
+    MessageGate getGate() {
+        return gate;
+    }
+
+    MemberState getState() {
+        long term = division.getInfo().getCurrentTerm();
+        LogPosition position = gate.getPosition(division);
+        RaftConfiguration configuration = division.getRaftConf();
+        return position.equals(LogPosition.EMPTY)
+                ? new MemberState(term, position, List.of(), List.of())
+                : new MemberState(
+                        term,
+                        position,
+                        listNames(configuration.getCurrentPeers()),
+                        listNames(configuration.getPreviousPeers()));
+    }
+
+    OptionalLong getLeaderTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isLeader() && info.isLeaderReady() && info.getCurrentTerm() == term
+                ? OptionalLong.of(term)
+                : OptionalLong.empty();
+    }
+
+    boolean isVoting() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
+                && isInConfiguration(division.getId())
+                && gate.isCaughtUp();
+    }
+
+    CompletableFuture<byte[]> appendCommand(byte[] command) {
+        if (command.length > RatisSettings.MAX_COMMAND_BYTES) {
+            return CompletableFuture.failedFuture(new IllegalArgumentException(
+                    "command has " + command.length + " bytes; the limit is " + RatisSettings.MAX_COMMAND_BYTES));
+        }
+        return appendMessage(StateMachineAdapter.encodeCommand(command))
+                .thenApply(reply -> reply.getMessage().getContent().toByteArray());
+    }
+
+    CompletableFuture<Void> awaitReadBarrier() {
+        return readBarrier.awaitBarrier();
+    }
+
+    CompletableFuture<Void> removeMember(String name) {
+        if (name.equals(division.getId().toString())) {
+            return CompletableFuture.failedFuture(
+                    new IllegalArgumentException("coordinator " + name + " is running; stop it before removing it"));
+        }
+        return changeVoters(voters -> voters.stream()
+                .filter(peer -> !peer.getId().toString().equals(name))
+                .toList());
+    }
+
+    /** Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. */
+    void observePeer(PeerMessage message, boolean reconnected) {
+        if (reconnected) {
+            BACKGROUND.execute(() -> ((GatedRpc) server.getServerRpc()).reconnectPeer(message.sender()));
+        }
+        RaftPeer peer = RatisSettings.createPeer(message.sender());
+        long peerTerm = message.state().term();
+        long leaderTerm = getLeaderTerm().orElse(-1);
+        if (leaderTerm < 0
+                || !message.started()
+                || isInConfiguration(peer.getId())
+                || Epochs.getEpoch(peerTerm) != gate.getEpoch()
+                || !addingMember.compareAndSet(false, true)) {
+            return;
+        }
+        // Ratis ignores a higher term in the replies of a member that it is adding, and would retry forever.
+        CompletableFuture<Void> change = peerTerm > leaderTerm
+                ? submitRequest(() -> {
+                    gate.raiseTerm(peerTerm);
+                    return CompletableFuture.completedFuture(null);
+                })
+                : changeVoters(voters -> Stream.concat(voters.stream(), Stream.of(peer))
+                        .distinct()
+                        .toList());
+        change.whenComplete((result, error) -> {
+            addingMember.set(false);
+            if (error != null) {
+                LOGGER.info(
+                        "Adding {} to the Raft group failed and will be retried: {}", peer.getId(), error.toString());
+            }
+        });
+    }
+
+    /** Ratis triggers snapshots by entry count only, so large commands could fill the disk. */
+    void snapshotIfLogIsLarge() {
+        if (adapter.getBytesSinceSnapshot() >= RatisSettings.SNAPSHOT_BYTE_COUNT) {
+            submitRequest(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                    clientId,
+                    server.getId(),
+                    groupId,
+                    nextCallId.incrementAndGet(),
+                    TimeUnit.SECONDS.toMillis(REQUEST_TIMEOUT_SECONDS),
+                    1)));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        gate.setOpen(false);
+        submitter.shutdown();
+        server.close();
+    }
+
+    private boolean isInConfiguration(RaftPeerId id) {
+        return division.getRaftConf().getPeer(id) != null;
+    }
+
+    private CompletableFuture<RaftClientReply> appendMessage(Message message) {
+        return submitRequest(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                        .setClientId(clientId)
+                        .setServerId(server.getId())
+                        .setGroupId(groupId)
+                        .setCallId(nextCallId.incrementAndGet())
+                        .setType(RaftClientRequest.writeRequestType())
+                        .setMessage(message)
+                        .build()))
+                .thenApply(RatisMember::requireSuccess);
+    }
+
+    private CompletableFuture<Void> changeVoters(UnaryOperator<List<RaftPeer>> change) {
+        return submitRequest(() -> {
+                    List<RaftPeer> voters = List.copyOf(division.getRaftConf().getCurrentPeers());
+                    SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                            .setServersInCurrentConf(voters)
+                            .setServersInNewConf(change.apply(voters))
+                            .build();
+                    return server.setConfigurationAsync(new SetConfigurationRequest(
+                            clientId, server.getId(), groupId, nextCallId.incrementAndGet(), arguments));
+                })
+                .thenAccept(RatisMember::requireSuccess);
+    }
+
+    private <T> CompletableFuture<T> submitRequest(Callable<CompletableFuture<T>> request) {
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(RatisMember::callRequest, submitter)
+                .orTimeout(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .whenCompleteAsync((reply, error) -> {}, BACKGROUND);
+    }
+
+    private static <T> CompletableFuture<T> callRequest(Callable<CompletableFuture<T>> request) {
+        try {
+            return request.call();
+        } catch (Exception exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    private static RaftClientReply requireSuccess(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+        }
+        return reply;
+    }
+
+    /** Returns the configuration that holds while the log has none. It is empty for a member that must be added. */
+    private static List<RaftPeer> listInitialPeers(
+            String name, List<String> voters, Function<String, @Nullable Member> memberLookup) {
+        List<Member> members =
+                voters.stream().map(memberLookup).filter(Objects::nonNull).toList();
+        return voters.contains(name) && members.size() == voters.size()
+                ? members.stream().map(RatisSettings::createPeer).toList()
+                : List.of();
+    }
+
+    private static List<String> listNames(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> peer.getId().toString()).toList();
+    }
+}

@@ -1,0 +1,49 @@
+package org.gngtree.cluster.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one coordinator's {@link RatisLog}.
+ *
+ * @param name this coordinator's name; at most one process per name may run at a time
+ * @param directory the storage directory, used by this member alone
+ * @param bindHost the only host that the Raft port is bound to
+ * @param members all coordinators, this one included
+ * @param tls the credentials for mutual TLS, or null for plain TCP
+ * @param onFatalError called at most once, when the member has failed and its process must be restarted
+ */
+public record RatisOptions(
+        String name,
+        UUID clusterId,
+        Path directory,
+        String bindHost,
+        List<Member> members,
+        @Nullable Tls tls,
+        Runnable onFatalError) {
+    public RatisOptions {
+        members = List.copyOf(members);
+        List<String> names = members.stream().map(Member::name).toList();
+        if (!names.contains(name) || Set.copyOf(names).size() != names.size()) {
+            throw new IllegalArgumentException(
+                    "members must have distinct names that include " + name + ", but has " + names);
+        }
+    }
+
+    Member getLocalMember() {
+        return members.get(getMemberNames().indexOf(name));
+    }
+
+    List<String> getMemberNames() {
+        return members.stream().map(Member::name).toList();
+    }
+
+    /** A coordinator. Both addresses have the form host:port. */
+    public record Member(String name, String raftAddress, String transportAddress) {}
+
+    /** PEM files; the private key is in PKCS#8 format. */
+    public record Tls(Path caCertificate, Path certificate, Path privateKey) {}
+}

@@ -1,0 +1,147 @@
+package org.gngtree.cluster.raft;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The valid prefix of a Ratis log segment. Ratis refuses to start after a torn write, and its lenient mode leaves gaps
+ * in the log, so segments are checked here first.
+ *
+ * <p>A segment is the header "RaftLog1", then records, then zeros. A record is a varint size, a {@link LogEntryProto}
+ * and the big-endian CRC32C of both.
+ *
+ * @param terms the term of each valid entry, from {@code firstIndex} on
+ * @param configuration the last valid configuration entry
+ * @param validSize the size in bytes of the header and the valid records
+ * @param damaged whether entries are unreadable that may have been fsynced; false for a torn last record
+ */
+record SegmentFile(
+        Path file,
+        long firstIndex,
+        List<Long> terms,
+        @Nullable LogEntryProto configuration,
+        int validSize,
+        boolean damaged) {
+    private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+    private static final Pattern FILE_NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
+
+    /** Returns the segments in {@code directory} in log order. */
+    static List<SegmentFile> readDirectory(Path directory) throws IOException {
+        List<SegmentFile> segments = new ArrayList<>();
+        for (Path file : DurableFiles.listDirectory(directory)) {
+            Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                long lastIndex = name.group(2) == null ? Long.MAX_VALUE : Long.parseLong(name.group(2));
+                segments.add(readFile(file, Long.parseLong(name.group(1)), lastIndex));
+            }
+        }
+        segments.sort(Comparator.comparingLong(SegmentFile::firstIndex));
+        return segments;
+    }
+
+    /** Writes a closed segment that holds only {@code entry}. */
+    static void writeFile(Path directory, LogEntryProto entry) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        entry.writeDelimitedTo(output);
+        byte[] record = output.toByteArray();
+        ByteBuffer content = ByteBuffer.allocate(HEADER.length + record.length + Integer.BYTES);
+        content.put(HEADER).put(record).putInt(computeChecksum(record, 0, record.length));
+        DurableFiles.writeFile(
+                directory.resolve(formatClosedName(entry.getIndex(), entry.getIndex())), content.array());
+    }
+
+    long getLastIndex() {
+        return firstIndex + terms.size() - 1;
+    }
+
+    /** Truncates the file to its valid prefix, renames it to a closed segment, and returns its new path. */
+    Path closeFile() throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(validSize);
+        }
+        return Files.move(
+                file,
+                file.resolveSibling(formatClosedName(firstIndex, getLastIndex())),
+                StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static SegmentFile readFile(Path file, long firstIndex, long lastIndex) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        boolean hasHeader =
+                bytes.length >= HEADER.length && Arrays.equals(HEADER, 0, HEADER.length, bytes, 0, HEADER.length);
+        List<Long> terms = new ArrayList<>();
+        LogEntryProto configuration = null;
+        int offset = HEADER.length;
+        while (hasHeader && firstIndex + terms.size() <= lastIndex) {
+            LogEntryProto entry = parseRecord(bytes, offset);
+            if (entry == null || entry.getIndex() != firstIndex + terms.size()) {
+                break;
+            }
+            terms.add(entry.getTerm());
+            configuration = entry.hasConfigurationEntry() ? entry : configuration;
+            int entrySize = entry.getSerializedSize();
+            offset += CodedOutputStream.computeUInt32SizeNoTag(entrySize) + entrySize + Integer.BYTES;
+        }
+        boolean damaged =
+                lastIndex == Long.MAX_VALUE ? hasRecordAfter(bytes, offset) : firstIndex + terms.size() <= lastIndex;
+        return new SegmentFile(file, firstIndex, terms, configuration, offset, damaged);
+    }
+
+    private static boolean hasRecordAfter(byte[] bytes, int offset) throws IOException {
+        for (int start = offset; start < bytes.length; start++) {
+            if (parseRecord(bytes, start) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns null unless a record with a correct checksum starts at {@code offset}. */
+    private static @Nullable LogEntryProto parseRecord(byte[] bytes, int offset) throws IOException {
+        long entrySize = 0;
+        int entryOffset = offset;
+        boolean continued = true;
+        for (int shift = 0; continued && shift < Integer.SIZE && entryOffset < bytes.length; shift += 7) {
+            entrySize |= (bytes[entryOffset] & 0x7FL) << shift;
+            continued = bytes[entryOffset++] < 0;
+        }
+        // An entry starts with the tag of its term. This test spares the checksum at most offsets of a damaged file.
+        if (continued
+                || entrySize == 0
+                || entryOffset + entrySize + Integer.BYTES > bytes.length
+                || bytes[entryOffset] != LogEntryProto.TERM_FIELD_NUMBER << 3) {
+            return null;
+        }
+        int endOffset = entryOffset + (int) entrySize;
+        return ByteBuffer.wrap(bytes).getInt(endOffset) == computeChecksum(bytes, offset, endOffset - offset)
+                ? LogEntryProto.parser().parseFrom(bytes, entryOffset, (int) entrySize)
+                : null;
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset, int size) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, size);
+        return (int) checksum.getValue();
+    }
+
+    private static String formatClosedName(long firstIndex, long lastIndex) {
+        return "log_" + firstIndex + "-" + lastIndex;
+    }
+}

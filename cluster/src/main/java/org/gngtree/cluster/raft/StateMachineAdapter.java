@@ -1,0 +1,211 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a {@link ReplicatedLog.StateMachine} to Ratis, and stores its snapshots. */
+final class StateMachineAdapter extends BaseStateMachine {
+    /** An entry without effect. Its commit proves that the member was the leader when it was appended. */
+    static final Message BARRIER = Message.valueOf(ByteString.copyFrom(new byte[] {0}));
+
+    private static final ByteString COMMAND_PREFIX = ByteString.copyFrom(new byte[] {1});
+
+    private final ReplicatedLog.StateMachine stateMachine;
+    private final StorageLayout layout;
+    private final DirectorySynchronizer synchronizer;
+    private final MessageGate gate;
+    private final StateMachineStorage storage = new SnapshotStorage();
+    private LogEntryProto configuration = LogEntryProto.getDefaultInstance();
+    private volatile @Nullable SnapshotInfo latestSnapshot;
+    private volatile boolean installingSnapshot;
+    private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+
+    StateMachineAdapter(
+            ReplicatedLog.StateMachine stateMachine,
+            StorageLayout layout,
+            DirectorySynchronizer synchronizer,
+            MessageGate gate) {
+        this.stateMachine = stateMachine;
+        this.layout = layout;
+        this.synchronizer = synchronizer;
+        this.gate = gate;
+    }
+
+    static Message encodeCommand(byte[] command) {
+        return Message.valueOf(COMMAND_PREFIX.concat(ByteString.copyFrom(command)));
+    }
+
+    long getBytesSinceSnapshot() {
+        return bytesSinceSnapshot.get();
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        reinitialize();
+    }
+
+    @Override
+    public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        Message reply = Message.EMPTY;
+        if (data.startsWith(COMMAND_PREFIX)) {
+            try {
+                reply = Message.valueOf(ByteString.copyFrom(stateMachine.applyCommand(
+                        entry.getTerm(), data.substring(1).toByteArray())));
+            } catch (RuntimeException exception) {
+                gate.reportFailure(exception);
+                throw exception;
+            }
+        }
+        bytesSinceSnapshot.addAndGet(data.size());
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(reply);
+    }
+
+    @Override
+    public synchronized void notifyConfigurationChanged(
+            long term, long index, RaftConfigurationProto newConfiguration) {
+        // A snapshot installation also reports the leader's latest configuration, which may lie beyond the snapshot.
+        if (index == getLastAppliedTermIndex().getIndex() + 1) {
+            configuration = LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(index)
+                    .setConfigurationEntry(newConfiguration)
+                    .build();
+        }
+    }
+
+    @Override
+    public synchronized long takeSnapshot() throws IOException {
+        if (installingSnapshot) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        LogPosition position = LogPosition.fromTermIndex(getLastAppliedTermIndex());
+        try {
+            Path file = new SnapshotFile(position, configuration, stateMachine.createSnapshot())
+                    .writeFile(layout.getSnapshotDirectory());
+            latestSnapshot = describeSnapshot(file, position);
+            // The previous snapshot stays, because a transfer to a follower may be about to open it.
+            for (Path oldFile : listSnapshots().stream().skip(2).toList()) {
+                Files.delete(oldFile);
+            }
+        } catch (IOException exception) {
+            gate.reportFailure(exception);
+            throw exception;
+        }
+        bytesSinceSnapshot.set(0);
+        return position.index();
+    }
+
+    /** Ratis calls this method just before it replaces the snapshot directory with the received, unsynced one. */
+    @Override
+    public synchronized void pause() {
+        installingSnapshot = true;
+        try {
+            DurableFiles.syncTree(layout.getTemporaryDirectory());
+        } catch (IOException exception) {
+            gate.reportFailure(exception);
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return installingSnapshot ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+    }
+
+    @Override
+    public synchronized void reinitialize() throws IOException {
+        List<Path> files = listSnapshots();
+        if (!files.isEmpty()) {
+            SnapshotFile snapshot = SnapshotFile.readFile(files.getFirst());
+            stateMachine.restoreSnapshot(snapshot.state());
+            configuration = snapshot.configuration();
+            SnapshotInfo info = describeSnapshot(files.getFirst(), snapshot.position());
+            latestSnapshot = info;
+            setLastAppliedTermIndex(info.getTermIndex());
+        }
+        bytesSinceSnapshot.set(0);
+        installingSnapshot = false;
+    }
+
+    /** Ratis calls this method before each log flush, and acknowledges entries only after both have succeeded. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            synchronizer.syncChangedSegments();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        gate.reportFailure(cause);
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
+        if (leaderId.equals(memberId.getPeerId())) {
+            gate.checkLeadership();
+        }
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    private List<Path> listSnapshots() throws IOException {
+        return SnapshotFile.selectFiles(DurableFiles.listDirectory(layout.getSnapshotDirectory()));
+    }
+
+    private static SnapshotInfo describeSnapshot(Path file, LogPosition position) {
+        return new SingleFileSnapshotInfo(new FileInfo(file, null), position.term(), position.index());
+    }
+
+    /** The adapter creates and deletes the files itself, so only the lookup has an effect. */
+    private final class SnapshotStorage implements StateMachineStorage {
+        @Override
+        public @Nullable SnapshotInfo getLatestSnapshot() {
+            return latestSnapshot;
+        }
+
+        @Override
+        public void init(RaftStorage raftStorage) {}
+
+        @Override
+        public void format() {}
+
+        @Override
+        public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+    }
+}

@@ -1,0 +1,38 @@
+package org.gngtree.cluster.raft;
+
+import java.nio.file.Path;
+
+/** The paths that Ratis uses for one group below its storage directory. */
+record StorageLayout(Path groupDirectory) {
+    static StorageLayout fromOptions(RatisOptions options) {
+        return new StorageLayout(
+                options.directory().toAbsolutePath().resolve(options.clusterId().toString()));
+    }
+
+    Path getLogDirectory() {
+        return groupDirectory.resolve("current");
+    }
+
+    /** Holds the current term and the vote. */
+    Path getTermFile() {
+        return getLogDirectory().resolve("raft-meta");
+    }
+
+    Path getConfigurationFile() {
+        return getLogDirectory().resolve("raft-meta.conf");
+    }
+
+    Path getSnapshotDirectory() {
+        return groupDirectory.resolve("sm");
+    }
+
+    /** Receives snapshots from the leader. */
+    Path getTemporaryDirectory() {
+        return groupDirectory.resolve("tmp");
+    }
+
+    /** Holds a copy of the files as they were before the latest repair or forced recovery. Ratis does not read it. */
+    Path getBackupDirectory() {
+        return groupDirectory.resolveSibling("backup");
+    }
+}

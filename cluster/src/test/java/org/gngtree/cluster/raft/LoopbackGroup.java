@@ -1,0 +1,379 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.gngtree.cluster.raft.RatisOptions.Member;
+
+/**
+ * Real Ratis members on loopback, with faults, and a record of the acknowledged commands.
+ *
+ * <p>Members learn each other's addresses from poll messages. The group rewrites the Raft address in each message to a
+ * {@link TcpForwarder} of that pair of members, so that every direction can be partitioned.
+ */
+final class LoopbackGroup implements Closeable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped member. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 50) * 200);
+
+    private final Path root;
+    private final UUID clusterId = UUID.randomUUID();
+    private final List<Member> members = new CopyOnWriteArrayList<>();
+    private final Map<Integer, RunningMember> running = new ConcurrentHashMap<>();
+    private final Map<String, TcpForwarder> forwarders = new ConcurrentHashMap<>();
+    private final Set<List<Integer>> blockedLinks = ConcurrentHashMap.newKeySet();
+    private final Set<List<Integer>> blockedRaftLinks = ConcurrentHashMap.newKeySet();
+    private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> failedMembers = ConcurrentHashMap.newKeySet();
+    private final AtomicLong nextId = new AtomicLong();
+    private IntFunction<RatisOptions.Tls> credentials = index -> null;
+
+    LoopbackGroup(Path root, int memberCount) {
+        this.root = root;
+        for (int index = 0; index < memberCount; index++) {
+            addMember();
+        }
+    }
+
+    static void waitUntil(String condition, BooleanSupplier predicate) {
+        long startNanos = System.nanoTime();
+        while (!predicate.getAsBoolean()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("time until " + condition)
+                    .isLessThan(TIMEOUT);
+            sleepMillis(20);
+        }
+    }
+
+    static void sleepMillis(long milliseconds) {
+        try {
+            Thread.sleep(milliseconds);
+        } catch (InterruptedException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    void setCredentials(IntFunction<RatisOptions.Tls> credentials) {
+        this.credentials = credentials;
+    }
+
+    /** Adds a member to the options of the members that start afterwards. */
+    void addMember() {
+        members.add(createMember(members.size()));
+    }
+
+    /** Gives the member new addresses in the options of the members that start afterwards. */
+    void changeAddresses(int index) {
+        members.set(index, createMember(index));
+    }
+
+    RatisOptions createOptions(int index) {
+        List<Member> view =
+                members.stream().map(member -> routeMember(index, member)).toList();
+        return new RatisOptions(
+                members.get(index).name(),
+                clusterId,
+                getDirectory(index),
+                "127.0.0.1",
+                view,
+                credentials.apply(index),
+                () -> failedMembers.add(index));
+    }
+
+    Path getDirectory(int index) {
+        return root.resolve("member-" + index);
+    }
+
+    StorageLayout getLayout(int index) {
+        return StorageLayout.fromOptions(createOptions(index));
+    }
+
+    RatisLog getLog(int index) {
+        return running.get(index).log();
+    }
+
+    RecordingStateMachine getStateMachine(int index) {
+        return running.get(index).stateMachine();
+    }
+
+    boolean hasFailed(int index) {
+        return failedMembers.contains(index);
+    }
+
+    int[] listIndexes() {
+        return IntStream.range(0, members.size()).toArray();
+    }
+
+    int[] listOthers(int excludedIndex) {
+        return IntStream.of(listIndexes())
+                .filter(index -> index != excludedIndex)
+                .toArray();
+    }
+
+    void startMembers(int... indexes) {
+        for (int index : indexes) {
+            failedMembers.remove(index);
+            RunningMember member = new RunningMember(
+                    members.get(index), new RatisLog(createOptions(index)), new RecordingStateMachine());
+            running.put(index, member);
+            member.log().startMember(member.stateMachine(), (address, message) -> sendMessage(index, address, message));
+        }
+    }
+
+    /** Disconnects the members at the same instant, as a crash would, and then closes them. */
+    void stopMembers(int... indexes) {
+        List<RunningMember> stopped =
+                IntStream.of(indexes).mapToObj(running::remove).toList();
+        stopped.stream()
+                .map(member -> CompletableFuture.runAsync(() -> closeLog(member.log()), RatisMember.BACKGROUND))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** Starts all members, commits {@code commandCount} commands and returns the leader's index. */
+    int startGroup(int commandCount) {
+        startMembers(listIndexes());
+        commitCommands(commandCount);
+        awaitConvergence();
+        return awaitLeader();
+    }
+
+    /** Drops everything on the connections that {@code source} opens to {@code destination}. */
+    void blockLink(int source, int destination) {
+        blockedLinks.add(List.of(source, destination));
+    }
+
+    /** Like {@link #blockLink}, but polls still pass. */
+    void blockRaftLink(int source, int destination) {
+        blockedRaftLinks.add(List.of(source, destination));
+    }
+
+    void isolateMember(int index) {
+        for (int other : listOthers(index)) {
+            blockLink(index, other);
+            blockLink(other, index);
+        }
+    }
+
+    void healLinks() {
+        blockedLinks.clear();
+        blockedRaftLinks.clear();
+    }
+
+    void eraseDisk(int index) throws IOException {
+        FileUtils.deleteFully(getDirectory(index));
+    }
+
+    /** Copies the disk of a stopped or idle member. */
+    void saveDisk(int index) throws IOException {
+        copyTree(getDirectory(index), root.resolve("copy-" + index));
+    }
+
+    void restoreDisk(int index) throws IOException {
+        copyTree(root.resolve("copy-" + index), getDirectory(index));
+    }
+
+    /** Returns the running leader with the highest term. */
+    OptionalInt findLeader() {
+        return running.entrySet().stream()
+                .map(entry -> Map.entry(
+                        entry.getKey(), entry.getValue().log().getLeaderTerm().orElse(0)))
+                .filter(entry -> entry.getValue() > 0)
+                .max(Map.Entry.comparingByValue())
+                .map(entry -> OptionalInt.of(entry.getKey()))
+                .orElse(OptionalInt.empty());
+    }
+
+    int awaitLeader() {
+        AtomicInteger leader = new AtomicInteger();
+        waitUntil(
+                "a leader exists",
+                () -> leader.updateAndGet(previous -> findLeader().orElse(-1)) >= 0);
+        return leader.get();
+    }
+
+    /** Observes the group for several election timeouts. */
+    void assertNoLeader() {
+        for (int check = 0; check < 100; check++) {
+            assertThat(findLeader()).isEmpty();
+            sleepMillis(50);
+        }
+    }
+
+    /** Appends one command of {@code size} bytes; the result tells whether it was acknowledged. */
+    CompletableFuture<Boolean> appendCommand(int index, int size) {
+        long id = nextId.incrementAndGet();
+        RunningMember member = running.get(index);
+        if (member == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return member.log()
+                .appendCommand(ByteBuffer.allocate(size).putLong(id).array())
+                .handle((reply, error) -> error == null
+                        && acknowledgedIds.add(ByteBuffer.wrap(reply).getLong()));
+    }
+
+    void commitCommands(int count) {
+        commitCommands(count, 200);
+    }
+
+    /** Appends commands until {@code count} more have been acknowledged. */
+    void commitCommands(int count, int size) {
+        AtomicLong remainingCount = new AtomicLong(count);
+        waitUntil(count + " commands are acknowledged", () -> {
+            int leader = awaitLeader();
+            List<CompletableFuture<Boolean>> results = Stream.generate(() -> appendCommand(leader, size))
+                    .limit(Math.min(remainingCount.get(), Math.min(1000, (16 << 20) / size)))
+                    .toList();
+            return remainingCount.addAndGet(
+                            -results.stream().filter(CompletableFuture::join).count())
+                    == 0;
+        });
+    }
+
+    /** Waits until all running members vote and have the same log, and checks that it has every acknowledged id. */
+    void awaitConvergence() {
+        commitCommands(1);
+        Set<Long> expectedIds = Set.copyOf(acknowledgedIds);
+        long lastId = Collections.max(expectedIds);
+        waitUntil("all members vote and have applied id " + lastId, () -> {
+            assertThat(failedMembers).doesNotContainAnyElementsOf(running.keySet());
+            return running.values().stream()
+                    .allMatch(member -> member.log().isVoting()
+                            && member.stateMachine().getIds().contains(lastId));
+        });
+        List<List<Long>> logs = running.values().stream()
+                .map(member -> member.stateMachine().getIds())
+                .map(ids -> ids.subList(0, ids.indexOf(lastId) + 1))
+                .distinct()
+                .toList();
+        assertThat(logs.size()).as("distinct logs").isEqualTo(1);
+        Set<Long> appliedIds = new HashSet<>(logs.getFirst());
+        assertThat(appliedIds.size())
+                .as("distinct ids")
+                .isEqualTo(logs.getFirst().size());
+        assertThat(expectedIds.stream().filter(id -> !appliedIds.contains(id)))
+                .as("lost ids")
+                .isEmpty();
+    }
+
+    /** For a test whose operator accepts the loss of every command that {@code retainedIds} lacks. */
+    void acceptLoss(List<Long> retainedIds) {
+        acknowledgedIds.retainAll(retainedIds);
+    }
+
+    @Override
+    public void close() {
+        forwarders.values().forEach(TcpForwarder::close);
+        stopMembers(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    private CompletableFuture<byte[]> sendMessage(int source, String address, byte[] message) {
+        for (Map.Entry<Integer, RunningMember> entry : running.entrySet()) {
+            int destination = entry.getKey();
+            if (entry.getValue().member().transportAddress().equals(address) && running.containsKey(source)) {
+                return blockedLinks.contains(List.of(source, destination))
+                        ? CompletableFuture.failedFuture(new IOException("no route to " + address))
+                        : entry.getValue()
+                                .log()
+                                .handlePeerMessage(routeMessage(destination, message))
+                                .thenApply(reply -> routeMessage(source, reply));
+            }
+        }
+        return CompletableFuture.failedFuture(new IOException("connection to " + address + " refused"));
+    }
+
+    private byte[] routeMessage(int receiver, byte[] bytes) {
+        PeerMessage message = PeerMessage.fromBytes(bytes, clusterId);
+        return new PeerMessage(
+                        message.formatVersion(),
+                        clusterId,
+                        routeMember(receiver, message.sender()),
+                        message.incarnation(),
+                        message.started(),
+                        message.state(),
+                        message.minTerm())
+                .toBytes();
+    }
+
+    /** Returns {@code member} with the Raft address under which {@code source} reaches it. */
+    private Member routeMember(int source, Member member) {
+        int destination = Integer.parseInt(member.name().substring("coordinator-".length()));
+        if (destination == source) {
+            return member;
+        }
+        List<Integer> link = List.of(source, destination);
+        TcpForwarder forwarder = forwarders.computeIfAbsent(source + " to " + member.raftAddress(), key -> {
+            try {
+                return new TcpForwarder(
+                        Integer.parseInt(member.raftAddress().split(":")[1]),
+                        () -> blockedLinks.contains(link)
+                                || blockedRaftLinks.contains(link)
+                                || !running.containsKey(source)
+                                || !running.containsKey(destination));
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        });
+        return new Member(member.name(), "127.0.0.1:" + forwarder.getPort(), member.transportAddress());
+    }
+
+    private static Member createMember(int index) {
+        int port = IntStream.generate(NEXT_PORT::getAndIncrement)
+                .filter(LoopbackGroup::isPortFree)
+                .findFirst()
+                .orElseThrow();
+        return new Member("coordinator-" + index, "127.0.0.1:" + port, "transport:" + port);
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    private static void closeLog(RatisLog log) {
+        try {
+            log.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        FileUtils.deleteFully(target);
+        for (Path path : DurableFiles.listTree(source)) {
+            Files.copy(path, target.resolve(source.relativize(path)));
+        }
+    }
+
+    private record RunningMember(Member member, RatisLog log, RecordingStateMachine stateMachine) {}
+}

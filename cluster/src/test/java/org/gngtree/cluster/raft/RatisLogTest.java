@@ -1,0 +1,69 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.apache.ratis.protocol.exceptions.NotLeaderException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks normal operation and restarts with intact disks. */
+@Execution(ExecutionMode.CONCURRENT)
+class RatisLogTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void commandsSurviveRestartOfAllMembers(int memberCount) {
+        try (LoopbackGroup group = new LoopbackGroup(root, memberCount)) {
+            long term = group.getLog(group.startGroup(10)).getLeaderTerm().orElseThrow();
+            group.commitCommands(2, 3 << 20);
+            group.commitCommands((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
+            group.stopMembers(group.listIndexes());
+
+            int leader = group.startGroup(10);
+
+            assertThat(group.getLog(leader).getLeaderTerm().orElseThrow()).isGreaterThan(term);
+            group.getLog(leader).awaitReadBarrier().join();
+        }
+    }
+
+    @Test
+    void leaderAndFollowerRestartRepeatedly() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            for (int round = 0; round < 4; round++) {
+                int restarted = (group.awaitLeader() + round % 2) % 3;
+                group.stopMembers(restarted);
+                group.commitCommands(10);
+                group.startMembers(restarted);
+                group.awaitConvergence();
+            }
+        }
+    }
+
+    @Test
+    void followerAndOversizedCommandsAreRefused() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup(1);
+            RatisLog follower = group.getLog((leader + 1) % 3);
+
+            assertThat(follower.getLeaderTerm()).isEmpty();
+            assertThatThrownBy(() -> follower.appendCommand(new byte[8]).join())
+                    .hasCauseInstanceOf(NotLeaderException.class);
+            assertThatThrownBy(() -> follower.awaitReadBarrier().join()).hasCauseInstanceOf(NotLeaderException.class);
+            assertThatThrownBy(() -> group.getLog(leader)
+                            .appendCommand(new byte[4 << 20])
+                            .join())
+                    .hasMessageContaining("the limit is");
+            group.commitCommands(1, RatisSettings.MAX_COMMAND_BYTES);
+            group.awaitConvergence();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.gngtree.cluster.raft;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+
+/** Keeps the first eight bytes of every command, as an id, in log order. */
+final class RecordingStateMachine implements ReplicatedLog.StateMachine {
+    private final List<Long> ids = new ArrayList<>();
+    private volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
+
+    synchronized List<Long> getIds() {
+        return List.copyOf(ids);
+    }
+
+    /** Blocks every command until the returned future is completed, as a hung disk would. */
+    CompletableFuture<Void> blockCommands() {
+        applyPermission = new CompletableFuture<>();
+        return applyPermission;
+    }
+
+    @Override
+    public byte[] applyCommand(long term, byte[] command) {
+        applyPermission.join();
+        synchronized (this) {
+            ids.add(ByteBuffer.wrap(command).getLong());
+        }
+        return Arrays.copyOf(command, Long.BYTES);
+    }
+
+    @Override
+    public synchronized byte[] createSnapshot() {
+        ByteBuffer buffer = ByteBuffer.allocate(ids.size() * Long.BYTES);
+        ids.forEach(buffer::putLong);
+        return buffer.array();
+    }
+
+    @Override
+    public synchronized void restoreSnapshot(byte[] snapshot) {
+        ids.clear();
+        for (ByteBuffer buffer = ByteBuffer.wrap(snapshot); buffer.hasRemaining(); ) {
+            ids.add(buffer.getLong());
+        }
+    }
+}
