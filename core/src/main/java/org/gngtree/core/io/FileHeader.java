@@ -26,15 +26,16 @@ public record FileHeader(String formatName, int formatVersion, String instanceId
     public byte[] toBytes() {
         byte[] name = encodeString("formatName", formatName);
         byte[] id = encodeString("instanceId", instanceId);
-        ByteBuffer buffer = Buffers.allocate(PREFIX_SIZE + name.length + id.length + Integer.BYTES);
+        byte[] bytes = new byte[PREFIX_SIZE + name.length + id.length + Integer.BYTES];
+        ByteBuffer buffer = Buffers.wrap(bytes);
         buffer.putInt(MAGIC)
                 .putInt(formatVersion)
                 .put((byte) name.length)
                 .put((byte) id.length)
                 .put(name)
                 .put(id);
-        return buffer.putInt(Checksums.computeCrc(buffer.array(), 0, buffer.position()))
-                .array();
+        buffer.putInt(Checksums.computeCrc(bytes, 0, buffer.position()));
+        return bytes;
     }
 
     /**
@@ -85,15 +86,16 @@ public record FileHeader(String formatName, int formatVersion, String instanceId
         int nameSize = Byte.toUnsignedInt(prefix.get());
         int idSize = Byte.toUnsignedInt(prefix.get());
         int checksumOffset = PREFIX_SIZE + nameSize + idSize;
-        ByteBuffer header = Buffers.allocate(checksumOffset + Integer.BYTES).put(prefix.flip());
+        byte[] bytes = new byte[checksumOffset + Integer.BYTES];
+        ByteBuffer header = Buffers.wrap(bytes).put(prefix.flip());
         source.readFully(PREFIX_SIZE, header);
-        if (header.getInt(checksumOffset) != Checksums.computeCrc(header.array(), 0, checksumOffset)) {
+        if (header.getInt(checksumOffset) != Checksums.computeCrc(bytes, 0, checksumOffset)) {
             throw new CorruptDataException("file header fails its checksum");
         }
         return new FileHeader(
-                new String(header.array(), PREFIX_SIZE, nameSize, StandardCharsets.UTF_8),
+                new String(bytes, PREFIX_SIZE, nameSize, StandardCharsets.UTF_8),
                 version,
-                new String(header.array(), PREFIX_SIZE + nameSize, idSize, StandardCharsets.UTF_8));
+                new String(bytes, PREFIX_SIZE + nameSize, idSize, StandardCharsets.UTF_8));
     }
 
     private static byte[] encodeString(String parameterName, String value) {

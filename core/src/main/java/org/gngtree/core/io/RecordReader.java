@@ -15,7 +15,8 @@ public final class RecordReader {
     /** A read of this size stays in the L2 cache while it is verified and decoded. */
     private static final int MAX_READ_SIZE = 256 * 1024;
 
-    private ByteBuffer buffer = Buffers.allocate(0);
+    private byte[] bytes = {};
+    private ByteBuffer buffer = Buffers.wrap(bytes);
     private long salt;
     private int recordSize;
     private int blockRecordCount;
@@ -42,14 +43,14 @@ public final class RecordReader {
         verifiedBlock = -1;
         long endPosition = layout.position() + (long) Math.ceilDiv(endRecord, blockRecordCount) * blockSize;
         int size = Math.toIntExact(Math.min(endPosition, layout.getEndPosition()) - loadedPosition);
-        if (size > buffer.capacity()) {
-            buffer = Buffers.allocate(Math.max(size, 2 * buffer.capacity()));
+        if (size > bytes.length) {
+            bytes = new byte[Math.max(size, 2 * bytes.length)];
+            buffer = Buffers.wrap(bytes);
         }
         source.readFully(loadedPosition, buffer.clear().limit(size));
-        buffer.rewind();
     }
 
-    /** Verifies the block of a loaded record and returns the record's offset in {@link #getBuffer}. */
+    /** Verifies the block of a loaded record and returns the record's offset in {@link #getBytes}. */
     public int locateRecord(int record) throws CorruptDataException {
         int block = (record - firstLoadedRecord) / blockRecordCount;
         int blockOffset = block * blockSize;
@@ -57,7 +58,7 @@ public final class RecordReader {
             int dataSize = Math.min(blockSize, buffer.limit() - blockOffset) - Integer.BYTES;
             long position = loadedPosition + blockOffset;
             if (buffer.getInt(blockOffset + dataSize)
-                    != Checksums.computeSaltedCrc(buffer.array(), blockOffset, dataSize, salt, position)) {
+                    != Checksums.computeSaltedCrc(bytes, blockOffset, dataSize, salt, position)) {
                 throw new CorruptDataException("block at position " + position + " fails its checksum");
             }
             verifiedBlock = block;
@@ -65,8 +66,8 @@ public final class RecordReader {
         return blockOffset + (record - firstLoadedRecord - block * blockRecordCount) * recordSize;
     }
 
-    /** Returns the little-endian buffer of the last load. Only located records are verified. */
-    public ByteBuffer getBuffer() {
-        return buffer;
+    /** Returns the bytes of the last load. Only located records are verified. */
+    public byte[] getBytes() {
+        return bytes;
     }
 }

@@ -38,23 +38,23 @@ public final class SectionWriter {
         int blockRecordCount = layout.getBlockRecordCount();
         int blockSize = layout.getBlockSize();
         long sectionSize = layout.getEndPosition() - position;
-        ByteBuffer buffer = Buffers.allocate((int) Math.min(sectionSize, WRITE_SIZE + blockSize));
+        byte[] bytes = new byte[(int) Math.min(sectionSize, WRITE_SIZE + blockSize)];
+        ByteBuffer buffer = Buffers.wrap(bytes);
         int offset = 0;
         for (int record = 0; record < recordCount; ) {
             int blockOffset = offset;
             for (int endRecord = record + Math.min(blockRecordCount, recordCount - record);
                     record < endRecord;
                     record++) {
-                encoder.encodeRecord(record, buffer, offset);
+                encoder.encodeRecord(record, bytes, offset);
                 offset += recordSize;
             }
             buffer.putInt(
                     offset,
-                    Checksums.computeSaltedCrc(
-                            buffer.array(), blockOffset, offset - blockOffset, salt, position + blockOffset));
+                    Checksums.computeSaltedCrc(bytes, blockOffset, offset - blockOffset, salt, position + blockOffset));
             offset += Integer.BYTES;
             if (offset >= WRITE_SIZE || record == recordCount) {
-                output.write(buffer.array(), 0, offset);
+                output.write(bytes, 0, offset);
                 position += offset;
                 offset = 0;
             }
@@ -72,7 +72,7 @@ public final class SectionWriter {
     /** Serializes records. */
     @FunctionalInterface
     public interface RecordEncoder {
-        /** Stores one record at {@code offset} of the little-endian {@code buffer}, without moving its position. */
-        void encodeRecord(int record, ByteBuffer buffer, int offset);
+        /** Stores one record at {@code offset} of {@code destination}. */
+        void encodeRecord(int record, byte[] destination, int offset);
     }
 }

@@ -1,7 +1,5 @@
 package org.gngtree.core.search;
 
-import org.gngtree.core.geometry.ReferenceDistance;
-
 /** Selects a query's answer from the rows offered to it, in any order, in memory proportional to the answer. */
 final class HitCollector {
     private final Query query;
@@ -28,18 +26,6 @@ final class HitCollector {
             case Query.Knn _ -> bound;
             case Query.Radius radius -> radius.getSquaredRadius();
             case Query.Box _ -> 0;
-        };
-    }
-
-    /**
-     * Returns the squared distance from a kNN or radius query to the row at {@code values[offset]}. For a box query it
-     * is 0 inside the box and +infinity outside.
-     */
-    double measureRow(float[] values, int offset) {
-        return switch (query) {
-            case Query.Knn knn -> ReferenceDistance.computeSquaredDistance(knn.vector(), values, offset);
-            case Query.Radius radius -> ReferenceDistance.computeSquaredDistance(radius.vector(), values, offset);
-            case Query.Box box -> box.containsRow(values, offset) ? 0 : Double.POSITIVE_INFINITY;
         };
     }
 

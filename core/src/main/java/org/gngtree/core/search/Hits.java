@@ -34,13 +34,13 @@ public record Hits(long[] ids, double @Nullable [] squaredDistances) {
     /** Layout: int32 hit count, uint8 1 if distances are present, int64 ids, float64 squared distances. */
     public byte[] toBytes() {
         int hitSize = Long.BYTES + (squaredDistances == null ? 0 : Double.BYTES);
-        ByteBuffer buffer = Buffers.allocate(Integer.BYTES + 1 + ids.length * hitSize);
-        buffer.putInt(ids.length).put((byte) (squaredDistances == null ? 0 : 1));
-        Arrays.stream(ids).forEach(buffer::putLong);
-        if (squaredDistances != null) {
-            buffer.asDoubleBuffer().put(squaredDistances);
-        }
-        return buffer.array();
+        return Buffers.encode(Integer.BYTES + 1 + ids.length * hitSize, buffer -> {
+            buffer.putInt(ids.length).put((byte) (squaredDistances == null ? 0 : 1));
+            Arrays.stream(ids).forEach(buffer::putLong);
+            if (squaredDistances != null) {
+                buffer.asDoubleBuffer().put(squaredDistances);
+            }
+        });
     }
 
     public static Hits fromBytes(byte[] bytes) {

@@ -98,17 +98,6 @@ public sealed interface Query {
         public int getMaxHitCount() {
             return limit;
         }
-
-        /** Returns whether the row at {@code values[offset]} lies in the box. */
-        boolean containsRow(float[] values, int offset) {
-            for (int axis = 0; axis < lower.length; axis++) {
-                float value = values[offset + axis];
-                if (value < lower[axis] || value > upper[axis]) {
-                    return false;
-                }
-            }
-            return true;
-        }
     }
 
     /** Throws {@link IllegalArgumentException} unless the query has the dimension of the rows. */

@@ -15,7 +15,8 @@ final class QueryCodec {
 
     static byte[] encodeQuery(Query query) {
         int dimension = query.getDimension();
-        ByteBuffer buffer = Buffers.allocate(MAX_SCALAR_SIZE + 2 * dimension * Float.BYTES);
+        byte[] bytes = new byte[MAX_SCALAR_SIZE + 2 * dimension * Float.BYTES];
+        ByteBuffer buffer = Buffers.wrap(bytes);
         switch (query) {
             case Query.Knn knn -> {
                 Buffers.putFloats(buffer.put(TYPE_KNN).putInt(dimension), knn.vector());
@@ -31,7 +32,7 @@ final class QueryCodec {
                 buffer.putLong(box.afterId()).putInt(box.limit());
             }
         }
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return Arrays.copyOf(bytes, buffer.position());
     }
 
     static Query decodeQuery(byte[] bytes) {

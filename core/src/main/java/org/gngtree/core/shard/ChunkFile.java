@@ -48,8 +48,7 @@ public final class ChunkFile implements Closeable {
         writer.writeRecords(
                 dimension * Float.BYTES,
                 rowCount,
-                (row, buffer, offset) ->
-                        FloatCodec.encodeFloats(values, row * dimension, buffer.array(), offset, dimension));
+                (row, bytes, offset) -> FloatCodec.encodeFloats(values, row * dimension, bytes, offset, dimension));
     }
 
     /** Checks the header and the file size. Rows are verified as they are read. */
@@ -88,7 +87,7 @@ public final class ChunkFile implements Closeable {
             for (; row < loadEnd; row++) {
                 int offset = reader.locateRecord(row);
                 FloatCodec.decodeFloats(
-                        reader.getBuffer().array(), offset, destination, (row - firstRow) * dimension, dimension);
+                        reader.getBytes(), offset, destination, (row - firstRow) * dimension, dimension);
             }
         }
     }

@@ -1,4 +1,4 @@
-package org.gngtree.core.geometry;
+package org.gngtree.core.filter;
 
 /** The distance that defines every answer. All faster computations are conservative filters in front of it. */
 public final class ReferenceDistance {
@@ -12,6 +12,20 @@ public final class ReferenceDistance {
         double sum = 0;
         for (int axis = 0; axis < vector.length; axis++) {
             double difference = (double) vector[axis] - values[offset + axis];
+            sum += difference * difference;
+        }
+        return sum;
+    }
+
+    /**
+     * Returns the squared distance from {@code vector} to a box, over the axes from {@code firstAxis}. It uses the
+     * operations of {@link #computeSquaredDistance} in the same order, and rounding is monotonic, so it is a lower bound
+     * for every row in the box without a margin.
+     */
+    static double computeSquaredBoxDistance(float[] vector, float[] lower, float[] upper, int firstAxis) {
+        double sum = 0;
+        for (int axis = firstAxis; axis < vector.length; axis++) {
+            double difference = (double) vector[axis] - Math.min(Math.max(vector[axis], lower[axis]), upper[axis]);
             sum += difference * difference;
         }
         return sum;

@@ -1,0 +1,58 @@
+package org.gngtree.core.filter;
+
+import org.gngtree.core.kernel.Kernels;
+
+/**
+ * The inner loops of code construction and filtering. The two estimates depend on the vector width in their last bits.
+ * All other results are the same in every implementation.
+ */
+interface FilterKernels {
+    /** Follows the choice of {@link Kernels}. */
+    FilterKernels SELECTED = Kernels.getName().startsWith("simd") ? new SimdFilterKernels() : new ScalarFilterKernels();
+
+    /** A bound on the relative error of an estimate, and of the reference distance: 2,048 terms err by less than 2^-41. */
+    double RELATIVE_ERROR = 0x1p-36;
+
+    /** The padding, in elements, that vector loads and stores may touch after the end of the data. */
+    int ARRAY_PADDING = 64;
+
+    /** Half a cell, plus a margin for the rounding of a row's code and of the query's position. */
+    float CELL_HALF_WIDTH = 0.5f + 0x1p-10f;
+
+    /** Adding these values rounds to an integer, which appears in the low mantissa bits. */
+    float FLOAT_ROUNDING_BIAS = 0x1.8p23f;
+
+    double DOUBLE_ROUNDING_BIAS = 0x1.8p52;
+
+    int MAX_TABLE_ENTRY = 255;
+
+    /** Estimates the squared distance from {@code vector} to the row at {@code values[offset]}. */
+    double estimateSquaredDistance(float[] vector, float[] values, int offset);
+
+    /** Estimates the squared distance from {@code vector} to the nearest point of a box. */
+    double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper);
+
+    /** Adds the row at {@code values[offset]} to {@code sums}. */
+    void addRow(float[] values, int offset, double[] sums);
+
+    /**
+     * Sets byte r of {@code packedCodes[axis]} to the code of row r, for at most eight consecutive rows at {@code
+     * values[offset]}. See {@link LeafCodes#computeCode}.
+     */
+    void packCodes(float[] values, int offset, int rowCount, double[] origins, double[] scales, long[] packedCodes);
+
+    /** Sets {@code differences[axis]} to {@code (minuends[axis] - subtrahends[axis]) * scale}, computed in float64. */
+    void scaleDifferences(float[] minuends, float[] subtrahends, double scale, float[] differences);
+
+    /**
+     * Sets {@code table[16 * axis + code]} to the squared gap between the position and that cell, as an unsigned byte
+     * that is rounded down and saturated. The arrays must be padded.
+     */
+    void fillDistanceTable(float[] positions, float[] cellWidths, int axisCount, byte[] table);
+
+    /**
+     * Returns the mask of the rows of one code block whose table entries sum to at most {@code threshold}, which is below
+     * {@link #MAX_TABLE_ENTRY}. The arrays must be padded.
+     */
+    long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold);
+}

@@ -1,0 +1,87 @@
+package org.gngtree.core.filter;
+
+import java.nio.ByteBuffer;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.tree.Hyperbox;
+
+/**
+ * The 4-bit codes of a leaf. Each axis of the leaf's hyperbox is divided into 16 equal cells, and a value's code is the
+ * index of its cell.
+ *
+ * <p>Layout: blocks of 64 rows, of which the last may be shorter. A block of n rows holds n bytes for each pair of axes:
+ * byte r has row r's code for the even axis in its low half and for the odd axis in its high half. One vector load thus
+ * reads two axes of many rows, and there is no padding.
+ */
+public final class LeafCodes {
+    /** The rows per block, which is also the number of bits in a row mask. */
+    public static final int BLOCK_ROW_COUNT = Long.SIZE;
+
+    static final int CODE_BITS = 4;
+    static final int CELL_COUNT = 1 << CODE_BITS;
+    static final int CODE_MASK = CELL_COUNT - 1;
+
+    /** Slightly below the cell count, so that the upper bound falls in the last cell without a clamp. */
+    private static final double GRID_EXTENT = CELL_COUNT - 0x1p-20;
+
+    private LeafCodes() {}
+
+    public static int getBytesPerRow(int dimension) {
+        return Math.ceilDiv(dimension, 2);
+    }
+
+    /** Returns the mask of the first {@code rowCount} rows of a block, for 1 to 64 rows. */
+    public static long getRowMask(int rowCount) {
+        return -1L >>> (BLOCK_ROW_COUNT - rowCount);
+    }
+
+    /** Allocates an array for {@code size} bytes of codes, with the padding that {@link CodeFilter} requires. */
+    public static byte[] allocateCodes(int size) {
+        return new byte[size + FilterKernels.ARRAY_PADDING];
+    }
+
+    /** Writes the codes of {@code rowCount} consecutive rows, which lie in {@code box}, at {@code codes[codeOffset]}. */
+    public static void encodeRows(
+            RowBlock rows, int firstRow, int rowCount, Hyperbox box, byte[] codes, int codeOffset) {
+        int dimension = rows.getDimension();
+        int pairCount = getBytesPerRow(dimension);
+        double[] origins = new double[dimension];
+        double[] scales = new double[dimension];
+        for (int axis = 0; axis < dimension; axis++) {
+            origins[axis] = box.lower()[axis];
+            scales[axis] = computeScale(box, axis);
+        }
+        long[] packedCodes = new long[2 * pairCount];
+        ByteBuffer output = Buffers.wrap(codes);
+        for (int row = 0; row < rowCount; row += Long.BYTES) {
+            int groupSize = Math.min(Long.BYTES, rowCount - row);
+            FilterKernels.SELECTED.packCodes(
+                    rows.getValues(), (firstRow + row) * dimension, groupSize, origins, scales, packedCodes);
+            int blockStart = row - row % BLOCK_ROW_COUNT;
+            int stride = Math.min(BLOCK_ROW_COUNT, rowCount - blockStart);
+            int offset = codeOffset + blockStart * pairCount + row - blockStart;
+            for (int pair = 0; pair < pairCount; pair++, offset += stride) {
+                long codePairs = packedCodes[2 * pair] | packedCodes[2 * pair + 1] << CODE_BITS;
+                if (groupSize == Long.BYTES) {
+                    output.putLong(offset, codePairs);
+                } else {
+                    for (int index = 0; index < groupSize; index++) {
+                        codes[offset + index] = (byte) (codePairs >>> (index * Byte.SIZE));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Returns the cells per unit of length. In float64 this is finite for every float32 box. */
+    static double computeScale(Hyperbox box, int axis) {
+        double width = (double) box.upper()[axis] - box.lower()[axis];
+        return width == 0 ? 0 : GRID_EXTENT / width;
+    }
+
+    /** Returns the code of a value inside the box. It is monotonic in {@code value}; a cell boundary has either code. */
+    static int computeCode(float value, double origin, double scale) {
+        return (int) Double.doubleToRawLongBits((value - origin) * scale - 0.5 + FilterKernels.DOUBLE_ROUNDING_BIAS)
+                & CODE_MASK;
+    }
+}

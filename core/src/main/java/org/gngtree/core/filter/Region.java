@@ -1,0 +1,95 @@
+package org.gngtree.core.filter;
+
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.tree.Hyperbox;
+
+/**
+ * A hyperbox and a ball that both contain a set of rows. The arrays are shared and must not be modified.
+ *
+ * @param radius at least the exact distance from {@code centre} to every row
+ */
+public record Region(Hyperbox box, float[] centre, double radius) {
+    private static final double ROUND_DOWN = 1 - FilterKernels.RELATIVE_ERROR;
+    private static final double ROUND_UP = 1 + FilterKernels.RELATIVE_ERROR;
+
+    /** Returns the region of {@code rowCount} consecutive rows in {@code box}, with the ball centred on their mean. */
+    public static Region encloseRows(RowBlock rows, int firstRow, int rowCount, Hyperbox box) {
+        double[] sums = new double[rows.getDimension()];
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            FilterKernels.SELECTED.addRow(rows.getValues(), row * sums.length, sums);
+        }
+        return createPoint(box, sums, rowCount).extendBall(rows, firstRow, rowCount);
+    }
+
+    /** Returns a region whose ball has radius zero and is centred on the mean of rows with these coordinate sums. */
+    public static Region createPoint(Hyperbox box, double[] sums, int rowCount) {
+        float[] centre = new float[sums.length];
+        for (int axis = 0; axis < sums.length; axis++) {
+            centre[axis] = Math.clamp((float) (sums[axis] / rowCount), box.lower()[axis], box.upper()[axis]);
+        }
+        return new Region(box, centre, 0);
+    }
+
+    /**
+     * Returns this region with a radius that also covers {@code rowCount} consecutive rows. Estimates only select the
+     * rows to measure, so the result does not depend on the vector width.
+     */
+    public Region extendBall(RowBlock rows, int firstRow, int rowCount) {
+        double maxDistance = 0;
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            int offset = row * centre.length;
+            if (FilterKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), offset) * ROUND_UP
+                    > maxDistance) {
+                maxDistance = Math.max(
+                        maxDistance, ReferenceDistance.computeSquaredDistance(centre, rows.getValues(), offset));
+            }
+        }
+        return new Region(box, centre, Math.max(radius, Math.sqrt(maxDistance) * ROUND_UP));
+    }
+
+    /** Returns the radius of a ball around {@code otherCentre} that contains this ball. */
+    public double computeEnclosingRadius(float[] otherCentre) {
+        return (Math.sqrt(ReferenceDistance.computeSquaredDistance(otherCentre, centre, 0)) + radius) * ROUND_UP;
+    }
+
+    /** Returns the squared distance from {@code vector} to the centre, within a relative error of 2^-36. */
+    public double estimateCentreDistance(float[] vector) {
+        return FilterKernels.SELECTED.estimateSquaredDistance(vector, centre, 0);
+    }
+
+    /**
+     * Returns a value that is at most the reference distance from {@code vector} to every row in this region.
+     *
+     * @param centreDistance the result of {@link #estimateCentreDistance}
+     */
+    public double computeLowerBound(float[] vector, double centreDistance) {
+        double ballGap = Math.max(0, Math.sqrt(centreDistance) * ROUND_DOWN - radius);
+        double boxDistance = FilterKernels.SELECTED.estimateSquaredBoxDistance(vector, box.lower(), box.upper());
+        return Math.max(ballGap * ballGap, boxDistance) * ROUND_DOWN;
+    }
+
+    /**
+     * Removes the rounding margin from the result of {@link #computeLowerBound} where that can raise it to {@code limit}.
+     * The bound of identical rows is then their exact distance, so a tie with the k-th hit can be decided by id.
+     */
+    public double tightenLowerBound(float[] vector, double lowerBound, double limit) {
+        return lowerBound * ROUND_UP * ROUND_UP < limit
+                ? lowerBound
+                : Math.max(
+                        lowerBound, ReferenceDistance.computeSquaredBoxDistance(vector, box.lower(), box.upper(), 0));
+    }
+
+    /** Returns false only if no row of this region lies in {@code queryBox}. */
+    public boolean intersectsBox(Hyperbox queryBox) {
+        for (int axis = 0; axis < centre.length; axis++) {
+            float queryLower = queryBox.lower()[axis];
+            float queryUpper = queryBox.upper()[axis];
+            if (queryLower > box.upper()[axis] || queryUpper < box.lower()[axis] || queryLower > queryUpper) {
+                return false;
+            }
+        }
+        double centreDistance =
+                FilterKernels.SELECTED.estimateSquaredBoxDistance(centre, queryBox.lower(), queryBox.upper());
+        return Math.sqrt(centreDistance) * ROUND_DOWN <= radius;
+    }
+}

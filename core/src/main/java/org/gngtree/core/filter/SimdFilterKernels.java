@@ -1,0 +1,178 @@
+package org.gngtree.core.filter;
+
+import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The filter kernels on the Vector API, for vectors of 128 to 512 bits. */
+final class SimdFilterKernels implements FilterKernels {
+    private static final VectorShape SHAPE = VectorShape.preferredShape();
+    private static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
+    private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
+    private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
+    private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
+
+    /** Has as many lanes as {@link #DOUBLES}. */
+    private static final VectorSpecies<Float> HALF_FLOATS =
+            VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(float.class);
+
+    /** An axis' 16 table entries fill four int lanes, so every table is built without a narrowing conversion. */
+    private static final int LANES_PER_AXIS = LeafCodes.CELL_COUNT / Integer.BYTES;
+
+    private static final VectorShuffle<Float> AXIS_OF_LANE =
+            VectorShuffle.fromOp(FLOATS, lane -> lane / LANES_PER_AXIS);
+    private static final float[] FIRST_CELL_CENTRES = {
+        0.5f, 4.5f, 8.5f, 12.5f, 0.5f, 4.5f, 8.5f, 12.5f, 0.5f, 4.5f, 8.5f, 12.5f, 0.5f, 4.5f, 8.5f, 12.5f
+    };
+    private static final int FLOAT_BIAS_BITS = Float.floatToRawIntBits(FLOAT_ROUNDING_BIAS);
+
+    private static DoubleVector loadDoubles(float[] values, int offset) {
+        return (DoubleVector)
+                FloatVector.fromArray(HALF_FLOATS, values, offset).convertShape(VectorOperators.F2D, DOUBLES, 0);
+    }
+
+    @Override
+    public double estimateSquaredDistance(float[] vector, float[] values, int offset) {
+        DoubleVector sums = DoubleVector.zero(DOUBLES);
+        int axis = 0;
+        for (; axis < DOUBLES.loopBound(vector.length); axis += DOUBLES.length()) {
+            DoubleVector differences = loadDoubles(vector, axis).sub(loadDoubles(values, offset + axis));
+            sums = sums.add(differences.mul(differences));
+        }
+        double sum = sums.reduceLanes(VectorOperators.ADD);
+        for (; axis < vector.length; axis++) {
+            double difference = (double) vector[axis] - values[offset + axis];
+            sum += difference * difference;
+        }
+        return sum;
+    }
+
+    @Override
+    public double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper) {
+        DoubleVector sums = DoubleVector.zero(DOUBLES);
+        int axis = 0;
+        for (; axis < DOUBLES.loopBound(vector.length); axis += DOUBLES.length()) {
+            DoubleVector coordinates = loadDoubles(vector, axis);
+            DoubleVector below = loadDoubles(lower, axis).sub(coordinates);
+            DoubleVector above = coordinates.sub(loadDoubles(upper, axis));
+            DoubleVector doubledGaps = below.add(below.abs()).add(above.add(above.abs()));
+            sums = sums.add(doubledGaps.mul(doubledGaps));
+        }
+        return sums.reduceLanes(VectorOperators.ADD) / 4
+                + ReferenceDistance.computeSquaredBoxDistance(vector, lower, upper, axis);
+    }
+
+    @Override
+    public void addRow(float[] values, int offset, double[] sums) {
+        int axis = 0;
+        for (; axis < DOUBLES.loopBound(sums.length); axis += DOUBLES.length()) {
+            DoubleVector.fromArray(DOUBLES, sums, axis)
+                    .add(loadDoubles(values, offset + axis))
+                    .intoArray(sums, axis);
+        }
+        ScalarFilterKernels.addRowFrom(axis, values, offset, sums);
+    }
+
+    @Override
+    public void packCodes(
+            float[] values, int offset, int rowCount, double[] origins, double[] scales, long[] packedCodes) {
+        int dimension = origins.length;
+        int vectorEnd = DOUBLES.loopBound(dimension);
+        Arrays.fill(packedCodes, 0);
+        for (int row = 0; row < rowCount; row++) {
+            for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
+                loadDoubles(values, offset + row * dimension + axis)
+                        .sub(DoubleVector.fromArray(DOUBLES, origins, axis))
+                        .mul(DoubleVector.fromArray(DOUBLES, scales, axis))
+                        .sub(0.5)
+                        .add(DOUBLE_ROUNDING_BIAS)
+                        .reinterpretAsLongs()
+                        .and(LeafCodes.CODE_MASK)
+                        .lanewise(VectorOperators.LSHL, row * (long) Byte.SIZE)
+                        .or(LongVector.fromArray(LONGS, packedCodes, axis))
+                        .intoArray(packedCodes, axis);
+            }
+        }
+        ScalarFilterKernels.packCodesFrom(vectorEnd, values, offset, rowCount, origins, scales, packedCodes);
+    }
+
+    @Override
+    public void scaleDifferences(float[] minuends, float[] subtrahends, double scale, float[] differences) {
+        int axis = 0;
+        for (; axis < DOUBLES.loopBound(minuends.length); axis += DOUBLES.length()) {
+            DoubleVector scaled = loadDoubles(minuends, axis)
+                    .sub(loadDoubles(subtrahends, axis))
+                    .mul(scale);
+            ((FloatVector) scaled.convertShape(VectorOperators.D2F, HALF_FLOATS, 0)).intoArray(differences, axis);
+        }
+        ScalarFilterKernels.scaleDifferencesFrom(axis, minuends, subtrahends, scale, differences);
+    }
+
+    @Override
+    public void fillDistanceTable(float[] positions, float[] cellWidths, int axisCount, byte[] table) {
+        FloatVector centres = FloatVector.fromArray(FLOATS, FIRST_CELL_CENTRES, 0);
+        for (int axis = 0; axis < axisCount; axis += FLOATS.length() / LANES_PER_AXIS) {
+            FloatVector position =
+                    FloatVector.fromArray(FLOATS, positions, axis).rearrange(AXIS_OF_LANE);
+            FloatVector width = FloatVector.fromArray(FLOATS, cellWidths, axis).rearrange(AXIS_OF_LANE);
+            computeEntries(position, width, centres)
+                    .or(computeEntries(position, width, centres.add(1)).lanewise(VectorOperators.LSHL, Byte.SIZE))
+                    .or(computeEntries(position, width, centres.add(2)).lanewise(VectorOperators.LSHL, 2 * Byte.SIZE))
+                    .or(computeEntries(position, width, centres.add(3)).lanewise(VectorOperators.LSHL, 3 * Byte.SIZE))
+                    .reinterpretAsBytes()
+                    .intoArray(table, axis * LeafCodes.CELL_COUNT);
+        }
+    }
+
+    /** Clamps through the bit patterns, because integer min and max are cheaper than their floating-point forms. */
+    private static IntVector computeEntries(FloatVector position, FloatVector width, FloatVector cellCentres) {
+        FloatVector gap = position.sub(width.mul(cellCentres))
+                .abs()
+                .sub(width.mul(CELL_HALF_WIDTH))
+                .reinterpretAsInts()
+                .max(0)
+                .reinterpretAsFloats();
+        return gap.mul(gap)
+                .sub(0.5f)
+                .add(FLOAT_ROUNDING_BIAS)
+                .reinterpretAsInts()
+                .sub(FLOAT_BIAS_BITS)
+                .min(MAX_TABLE_ENTRY);
+    }
+
+    @Override
+    public long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold) {
+        long mask = 0;
+        for (int row = 0; row < rowCount; row += BYTES.length()) {
+            mask |= scanLanes(codes, offset + row, rowCount, pairCount, table, threshold) << row;
+        }
+        return mask & LeafCodes.getRowMask(rowCount);
+    }
+
+    private static long scanLanes(byte[] codes, int offset, int stride, int pairCount, byte[] table, int threshold) {
+        ByteVector sums = ByteVector.zero(BYTES);
+        for (int pair = 0; pair < pairCount; pair++) {
+            ByteVector codePairs = ByteVector.fromArray(BYTES, codes, offset + pair * stride);
+            ByteVector lowCodes = codePairs.and((byte) LeafCodes.CODE_MASK);
+            // x86 has no byte shift, so the shift works on wider lanes.
+            ByteVector highCodes = codePairs
+                    .reinterpretAsInts()
+                    .lanewise(VectorOperators.LSHR, LeafCodes.CODE_BITS)
+                    .reinterpretAsBytes()
+                    .and((byte) LeafCodes.CODE_MASK);
+            int tableOffset = 2 * pair * LeafCodes.CELL_COUNT;
+            ByteVector lowEntries = lowCodes.selectFrom(ByteVector.fromArray(BYTES, table, tableOffset));
+            ByteVector highEntries =
+                    highCodes.selectFrom(ByteVector.fromArray(BYTES, table, tableOffset + LeafCodes.CELL_COUNT));
+            sums = sums.lanewise(VectorOperators.SUADD, lowEntries.lanewise(VectorOperators.SUADD, highEntries));
+        }
+        return sums.compare(VectorOperators.ULE, (byte) threshold).toLong();
+    }
+}

@@ -1,0 +1,164 @@
+package org.gngtree.core.shard;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.FileByteSource;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.ShardBound;
+import org.gngtree.core.search.ShardRouter;
+import org.gngtree.core.search.ShardSearcher;
+
+/** The directory of a single-process build: a manifest and its shards, open for search. Thread-safe. */
+public final class LocalIndex implements Closeable {
+    /** The instance id of every local shard. {@link #open} identifies the shards by their summaries. */
+    public static final String INSTANCE_ID = "local";
+
+    private final Manifest manifest;
+    private final ShardRouter router;
+    private final List<Shard> shards;
+
+    private LocalIndex(Manifest manifest, List<Shard> shards) {
+        this.manifest = manifest;
+        this.router = new ShardRouter(manifest);
+        this.shards = List.copyOf(shards);
+    }
+
+    public static Path getManifestPath(Path directory) {
+        return directory.resolve("manifest");
+    }
+
+    public static Path getShardPath(Path directory, int shard) {
+        return directory.resolve(String.format(Locale.ROOT, "shard-%05d", shard));
+    }
+
+    /** Opens all shards. Their codes are resident as far as they fit in half of the maximum heap size. */
+    public static LocalIndex open(Path directory) throws IOException {
+        Manifest manifest = readManifest(directory);
+        long memoryBudget = Runtime.getRuntime().maxMemory() / 2;
+        List<Shard> shards = new ArrayList<>();
+        try {
+            for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
+                ShardSummary summary = manifest.getSummary(shard);
+                boolean residentCodes = Shard.estimateResidentBytes(
+                                summary.getRowCount(), manifest.getUpperTree().getDimension())
+                        <= memoryBudget;
+                shards.add(openShard(getShardPath(directory, shard), summary, residentCodes));
+                memoryBudget -= shards.getLast().getMemoryBytes();
+            }
+        } catch (IOException exception) {
+            closeShards(shards);
+            throw exception;
+        }
+        return new LocalIndex(manifest, shards);
+    }
+
+    private static Manifest readManifest(Path directory) throws IOException {
+        Path path = getManifestPath(directory);
+        if (!Files.isRegularFile(path)) {
+            throw new IOException(directory + " is not an index directory: it has no file named " + path.getFileName());
+        }
+        try {
+            return Manifest.fromBytes(Files.readAllBytes(path));
+        } catch (CorruptDataException exception) {
+            throw new CorruptDataException(path + ": " + exception.getMessage());
+        }
+    }
+
+    private static Shard openShard(Path path, ShardSummary expectedSummary, boolean residentCodes) throws IOException {
+        ByteSource source = FileByteSource.open(path);
+        try {
+            Shard shard = Shard.open(source, INSTANCE_ID, residentCodes);
+            if (!shard.getSummary().equals(expectedSummary)) {
+                throw new CorruptDataException("the file's summary differs from the manifest's");
+            }
+            return shard;
+        } catch (IOException exception) {
+            source.close();
+            throw exception instanceof CorruptDataException
+                    ? new CorruptDataException(path + ": " + exception.getMessage())
+                    : exception;
+        }
+    }
+
+    public Manifest getManifest() {
+        return manifest;
+    }
+
+    public int getDimension() {
+        return manifest.getUpperTree().getDimension();
+    }
+
+    /** Returns the exact answer. With several threads, a kNN query first takes a bound from its nearest shard. */
+    public Hits search(Query query, int threadCount) throws IOException {
+        query.checkDimension(getDimension());
+        if (threadCount <= 1 || shards.size() <= 1) {
+            return ShardSearcher.search(shards, query, Double.POSITIVE_INFINITY);
+        }
+        List<ShardBound> ranking = router.rankShards(query);
+        List<Hits> parts = new ArrayList<>();
+        if (query instanceof Query.Knn) {
+            parts.add(ShardSearcher.search(
+                    List.of(shards.get(ranking.getFirst().shard())), query, Double.POSITIVE_INFINITY));
+        }
+        double bound = Hits.merge(query, parts).getBound(query);
+        List<Shard> remaining = ranking.stream()
+                .skip(parts.size())
+                .filter(entry -> entry.lowerBound() <= bound)
+                .map(entry -> shards.get(entry.shard()))
+                .toList();
+        parts.addAll(searchInParallel(remaining, query, bound, Math.min(threadCount, remaining.size())));
+        return Hits.merge(query, parts);
+    }
+
+    private static List<Hits> searchInParallel(List<Shard> rankedShards, Query query, double bound, int taskCount)
+            throws IOException {
+        List<Future<Hits>> tasks = new ArrayList<>();
+        for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+            List<Shard> group = IntStream.iterate(
+                            taskIndex, rank -> rank < rankedShards.size(), rank -> rank + taskCount)
+                    .mapToObj(rankedShards::get)
+                    .toList();
+            FutureTask<Hits> task = new FutureTask<>(() -> ShardSearcher.search(group, query, bound));
+            Thread.startVirtualThread(task);
+            tasks.add(task);
+        }
+        List<Hits> parts = new ArrayList<>();
+        try {
+            for (Future<Hits> task : tasks) {
+                parts.add(task.get());
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the search was interrupted", exception);
+        } catch (ExecutionException exception) {
+            if (exception.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw new IllegalStateException("a search task failed", exception);
+        }
+        return parts;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closeShards(shards);
+    }
+
+    private static void closeShards(List<Shard> shards) throws IOException {
+        for (Shard shard : shards) {
+            shard.close();
+        }
+    }
+}

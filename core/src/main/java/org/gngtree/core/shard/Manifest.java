@@ -1,0 +1,164 @@
+package org.gngtree.core.shard;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.io.FileHeader;
+import org.gngtree.core.io.SectionReader;
+import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.tree.TreeHash;
+import org.gngtree.core.tree.UpperTree;
+import org.jspecify.annotations.Nullable;
+
+/** Everything about one index except its shards' contents: the upper tree and each shard's summary. Immutable. */
+public final class Manifest {
+    private static final int VERSION_INITIAL = 1;
+
+    /** A manifest identifies itself by its tree digest, so it has no instance id. */
+    private static final FileHeader HEADER = new FileHeader("manifest", VERSION_INITIAL, "");
+
+    private final UpperTree upperTree;
+    private final long targetRowCount;
+    private final ShardPlan plan;
+    private final List<ShardSummary> summaries;
+    private final String treeDigest;
+    private final long leafCount;
+    private final int maxLeafSize;
+
+    private Manifest(UpperTree upperTree, long targetRowCount, List<ShardSummary> summaries) {
+        this.upperTree = upperTree;
+        this.targetRowCount = targetRowCount;
+        this.plan = ShardPlan.pack(upperTree, targetRowCount);
+        this.summaries = List.copyOf(summaries);
+        if (summaries.size() != plan.getShardCount()) {
+            throw new IllegalArgumentException(
+                    "got %d shard summaries, expected %d".formatted(summaries.size(), plan.getShardCount()));
+        }
+        byte[][] subtreeHashes = new byte[upperTree.getLabelCount()][];
+        long leafSum = 0;
+        int leafSizeMax = 0;
+        for (int shard = 0; shard < summaries.size(); shard++) {
+            int[] labels = plan.getLabels(shard);
+            List<SubtreeSummary> subtrees = summaries.get(shard).decodeSubtrees();
+            checkRowCounts(upperTree, shard, labels, subtrees);
+            for (int index = 0; index < labels.length; index++) {
+                SubtreeSummary subtree = subtrees.get(index);
+                subtreeHashes[labels[index]] = subtree.hash();
+                leafSum += subtree.leafCount();
+                leafSizeMax = Math.max(leafSizeMax, subtree.maxLeafSize());
+            }
+        }
+        byte[] rootHash = hashUpperNode(upperTree, UpperTree.ROOT_LABEL, subtreeHashes);
+        this.treeDigest = HexFormat.of().formatHex(rootHash == null ? TreeHash.hashEmptyTree() : rootHash);
+        this.leafCount = leafSum;
+        this.maxLeafSize = leafSizeMax;
+    }
+
+    /**
+     * @param summaries one for each shard of {@code ShardPlan.pack(upperTree, targetRowCount)}, in order
+     * @throws IllegalArgumentException if a subtree's row count differs from the upper tree's
+     */
+    public static Manifest create(UpperTree upperTree, long targetRowCount, List<ShardSummary> summaries) {
+        return new Manifest(upperTree, targetRowCount, summaries);
+    }
+
+    private static void checkRowCounts(UpperTree tree, int shard, int[] labels, List<SubtreeSummary> subtrees) {
+        long[] expected = Arrays.stream(labels)
+                .mapToLong(label -> tree.getSpec(label).rowCount())
+                .toArray();
+        long[] actual = subtrees.stream().mapToLong(SubtreeSummary::rowCount).toArray();
+        if (!Arrays.equals(expected, actual)) {
+            throw new IllegalArgumentException("shard %d has subtrees of %s rows, expected %s"
+                    .formatted(shard, Arrays.toString(actual), Arrays.toString(expected)));
+        }
+    }
+
+    /** Returns null for a node without rows. */
+    private static byte @Nullable [] hashUpperNode(UpperTree tree, int label, byte[][] subtreeHashes) {
+        Splitter splitter = tree.getSplitter(label);
+        if (splitter == null) {
+            return subtreeHashes[label];
+        }
+        int[] childLabels = tree.getChildLabels(label);
+        return TreeHash.hashInnerNode(
+                splitter, childIndex -> hashUpperNode(tree, childLabels[childIndex], subtreeHashes));
+    }
+
+    public UpperTree getUpperTree() {
+        return upperTree;
+    }
+
+    public ShardPlan getPlan() {
+        return plan;
+    }
+
+    public ShardSummary getSummary(int shard) {
+        return summaries.get(shard);
+    }
+
+    /** Returns the root's {@link TreeHash} in hexadecimal. */
+    public String getTreeDigest() {
+        return treeDigest;
+    }
+
+    public long getRowCount() {
+        return summaries.stream().mapToLong(ShardSummary::getRowCount).sum();
+    }
+
+    /** See {@link RowChecksum}. */
+    public long getRowChecksum() {
+        return summaries.stream().mapToLong(ShardSummary::getRowChecksum).sum();
+    }
+
+    public long getLeafCount() {
+        return leafCount;
+    }
+
+    public int getMaxLeafSize() {
+        return maxLeafSize;
+    }
+
+    /**
+     * Returns the file: the header, a frame with int64 target row count and int32 shard count, a frame with the upper tree,
+     * and one frame for each shard's summary.
+     */
+    public byte[] toBytes() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            SectionWriter writer = new SectionWriter(output, HEADER);
+            writer.writeFrame(Buffers.allocate(Long.BYTES + Integer.BYTES)
+                    .putLong(targetRowCount)
+                    .putInt(summaries.size())
+                    .array());
+            writer.writeFrame(upperTree.toBytes());
+            for (ShardSummary summary : summaries) {
+                writer.writeFrame(summary.toBytes());
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("an in-memory write cannot fail", exception);
+        }
+        return output.toByteArray();
+    }
+
+    public static Manifest fromBytes(byte[] bytes) throws IOException {
+        SectionReader reader = new SectionReader(new ArrayByteSource(bytes), HEADER);
+        ByteBuffer shape = Buffers.wrap(reader.readFrame());
+        long targetRowCount = shape.getLong();
+        int shardCount = shape.getInt();
+        UpperTree upperTree = UpperTree.fromBytes(reader.readFrame());
+        List<ShardSummary> summaries = new ArrayList<>();
+        while (summaries.size() < shardCount) {
+            summaries.add(ShardSummary.fromBytes(reader.readFrame()));
+        }
+        reader.checkEndOfFile();
+        return new Manifest(upperTree, targetRowCount, summaries);
+    }
+}

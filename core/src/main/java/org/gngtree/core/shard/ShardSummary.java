@@ -1,0 +1,106 @@
+package org.gngtree.core.shard;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.tree.Hyperbox;
+import org.gngtree.core.tree.TreeHash;
+import org.jspecify.annotations.Nullable;
+
+/** What the manifest records of one shard. It stays in its serialized form, which takes 244 bytes per subtree at dimension 64. */
+public final class ShardSummary {
+    private static final int VERSION_INITIAL = 1;
+    private static final int SUBTREE_SCALAR_SIZE = TreeHash.SIZE_BYTES + 3 * Integer.BYTES;
+
+    private final byte[] bytes;
+    private final long rowCount;
+    private final long rowChecksum;
+    private final int subtreeOffset;
+
+    private ShardSummary(byte[] bytes) {
+        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "shard summary", VERSION_INITIAL);
+        this.bytes = bytes;
+        this.rowCount = buffer.getLong();
+        this.rowChecksum = buffer.getLong();
+        this.subtreeOffset = buffer.position();
+    }
+
+    /**
+     * Layout: uint8 version, int64 row count, int64 row checksum, int32 dimension, int32 subtree count, the float32 lower
+     * and upper bounds of the shard. For each subtree: its hash, int32 row count, leaf count and maximum leaf size, and its
+     * region on the {@link RegionGrid} of the shard's bounds.
+     */
+    static ShardSummary create(List<SubtreeSummary> subtrees, long rowChecksum) {
+        Hyperbox extent = subtrees.stream()
+                .map(subtree -> subtree.region().box())
+                .reduce(Hyperbox::merge)
+                .orElseThrow();
+        RegionGrid grid = new RegionGrid(extent);
+        int dimension = extent.lower().length;
+        int size = 2 * Long.BYTES
+                + 2 * Integer.BYTES
+                + 2 * dimension * Float.BYTES
+                + subtrees.size() * (SUBTREE_SCALAR_SIZE + grid.getRegionSize());
+        return new ShardSummary(Buffers.encodeVersioned(VERSION_INITIAL, size, buffer -> {
+            buffer.putLong(subtrees.stream().mapToLong(SubtreeSummary::rowCount).sum())
+                    .putLong(rowChecksum)
+                    .putInt(dimension)
+                    .putInt(subtrees.size());
+            Buffers.putFloats(buffer, extent.lower());
+            Buffers.putFloats(buffer, extent.upper());
+            for (SubtreeSummary subtree : subtrees) {
+                buffer.put(subtree.hash())
+                        .putInt(subtree.rowCount())
+                        .putInt(subtree.leafCount())
+                        .putInt(subtree.maxLeafSize());
+                grid.writeRegion(subtree.region(), buffer);
+            }
+        }));
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** See {@link RowChecksum}. */
+    public long getRowChecksum() {
+        return rowChecksum;
+    }
+
+    /** Decodes the subtrees' summaries, in the order of the shard's labels. Their regions are rounded outward. */
+    public List<SubtreeSummary> decodeSubtrees() {
+        ByteBuffer buffer = Buffers.wrap(bytes).position(subtreeOffset);
+        int dimension = buffer.getInt();
+        int subtreeCount = buffer.getInt();
+        RegionGrid grid = new RegionGrid(
+                new Hyperbox(Buffers.getFloats(buffer, dimension), Buffers.getFloats(buffer, dimension)));
+        List<SubtreeSummary> subtrees = new ArrayList<>();
+        while (subtrees.size() < subtreeCount) {
+            byte[] hash = new byte[TreeHash.SIZE_BYTES];
+            buffer.get(hash);
+            subtrees.add(new SubtreeSummary(
+                    hash, buffer.getInt(), buffer.getInt(), buffer.getInt(), grid.readRegion(buffer)));
+        }
+        return subtrees;
+    }
+
+    public byte[] toBytes() {
+        return bytes.clone();
+    }
+
+    public static ShardSummary fromBytes(byte[] bytes) {
+        return new ShardSummary(bytes.clone());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ShardSummary summary && Arrays.equals(bytes, summary.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+}

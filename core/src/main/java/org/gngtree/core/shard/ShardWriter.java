@@ -1,0 +1,73 @@
+package org.gngtree.core.shard;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.io.FileHeader;
+import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.TreeNode;
+
+/** Writes shard files. The same subtrees give the same bytes at every vector width. */
+public final class ShardWriter {
+    private static final String FORMAT_NAME = "shard";
+    private static final int VERSION_INITIAL = 1;
+
+    private ShardWriter() {}
+
+    /**
+     * Writes the header and a frame with int32 dimension and int32 subtree count. For each subtree there follow a frame of
+     * {@link ShardNode}s, the {@link RowFormat} records, the {@link LeafCodes} and a frame with the inner nodes' splitters
+     * in depth-first order. A frame with the summary ends the file.
+     *
+     * <p>Besides its arguments this method holds the codes of one subtree. It does not flush or close {@code output}.
+     *
+     * @param subtrees at least one
+     */
+    public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
+            throws IOException {
+        int dimension = subtrees.getFirst().rows().getDimension();
+        SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
+        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES)
+                .putInt(dimension)
+                .putInt(subtrees.size())
+                .array());
+        List<SubtreeSummary> summaries = new ArrayList<>();
+        long rowChecksum = 0;
+        for (Subtree subtree : subtrees) {
+            SubtreeEncoder encoder = new SubtreeEncoder(subtree);
+            ShardNode root = encoder.getRoot();
+            RowFormat format = RowFormat.ofSubtree(root);
+            writer.writeFrame(root.toBytes());
+            writer.writeRecords(
+                    format.getRecordSize(),
+                    root.rowCount(),
+                    (row, bytes, offset) -> format.encodeRow(subtree.rows(), row, bytes, offset));
+            writer.writeBytes(encoder.getCodes());
+            ByteArrayOutputStream splitters = new ByteArrayOutputStream();
+            appendSplitters(subtree.root(), splitters);
+            writer.writeFrame(splitters.toByteArray());
+            summaries.add(SubtreeSummary.summarizeSubtree(root, subtree.root().hash()));
+            rowChecksum += encoder.getRowChecksum();
+        }
+        ShardSummary summary = ShardSummary.create(summaries, rowChecksum);
+        writer.writeFrame(summary.toBytes());
+        return summary;
+    }
+
+    static FileHeader createHeader(String instanceId) {
+        return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
+    }
+
+    private static void appendSplitters(TreeNode node, ByteArrayOutputStream output) {
+        Splitter splitter = node.splitter();
+        if (splitter != null) {
+            output.writeBytes(splitter.toBytes());
+            node.children().forEach(child -> appendSplitters(child, output));
+        }
+    }
+}
