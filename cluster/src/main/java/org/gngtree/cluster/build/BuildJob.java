@@ -1,0 +1,26 @@
+package org.gngtree.cluster.build;
+
+import org.gngtree.cluster.rpc.TrafficMeter;
+
+/**
+ * The part that every build request has in common.
+ *
+ * @param revision a catalog revision at which the build has started
+ * @param repair whether the request rebuilds a lost shard of a committed build
+ * @param sender the node that sent the request, which holds every shared value that the request needs
+ */
+record BuildJob(long buildId, long revision, boolean repair, String sender) {
+    BuildJob forwardFrom(String node) {
+        return new BuildJob(buildId, revision, repair, node);
+    }
+
+    /** A request of a build. */
+    interface Request extends TrafficMeter.Metered {
+        BuildJob job();
+
+        @Override
+        default long getOwnerId() {
+            return job().buildId();
+        }
+    }
+}

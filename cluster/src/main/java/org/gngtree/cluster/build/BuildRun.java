@@ -1,0 +1,245 @@
+package org.gngtree.cluster.build;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.TaskDispatcher;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.Placement;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.UpperTree;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of one build on one leader. {@link #advanceToCommit} may throw at any point and be called again; it then
+ * continues from the results that it has. A new leader starts from the last checkpoint.
+ */
+final class BuildRun {
+    private final BuildServices services;
+    private final NodeContext node;
+    private final Leadership leadership;
+    private final Workspace workspace;
+    private final BuildJob job;
+    private final ProgressReporter progress;
+    private final SortedMap<Integer, ShardBuilder.Result> shards = new TreeMap<>();
+    private @Nullable UpperTree upperTree;
+    private long inputChecksum;
+
+    BuildRun(
+            BuildServices services,
+            Leadership leadership,
+            Workspace workspace,
+            BuildJob job,
+            ProgressReporter progress) {
+        this.services = services;
+        this.node = services.node;
+        this.leadership = leadership;
+        this.workspace = workspace;
+        this.job = job;
+        this.progress = progress;
+    }
+
+    void advanceToCommit() {
+        if (getBuild().version() == null) {
+            UpperTree tree = growUpperTree();
+            ShardPlan plan = ShardPlan.pack(tree, getBuild().subtreeRowLimit());
+            workspace.getValues().publishPlan(tree, plan);
+            if (shards.isEmpty() && plan.getShardCount() > 0) {
+                progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
+                services.reduceTree.reduceAll(
+                        workspace,
+                        job,
+                        new PartitionTask.SortByShard(tree.getLevels().size()));
+            }
+            do {
+                buildMissingShards(tree, plan);
+            } while (!tryPublishVersion(tree));
+        }
+        progress.advanceTo(ProgressReporter.Phase.ACTIVATE, 0);
+        Map<String, Long> networkBytes =
+                services.versionLoader.activateRevision(leadership.getCatalog().revision(), job.buildId());
+        progress.commitProgress();
+        double phaseSum = getBuild().progress().phaseSeconds().values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
+        double wallSeconds =
+                (node.scheduler().getEpochMillis() - getBuild().specification().submitEpochMillis()) / 1e3;
+        Build.Outcome outcome = new Build.Outcome(Math.max(phaseSum, wallSeconds), networkBytes, null);
+        leadership.commitCommand(new BuildCommands.FinishBuild(job.buildId(), BuildState.COMMITTED, outcome));
+    }
+
+    private Build getBuild() {
+        return leadership.getCatalog().requireBuild(job.buildId());
+    }
+
+    private void checkActive() {
+        if (!leadership.isCurrent() || getBuild().state().isFinal()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "build " + job.buildId() + " was interrupted");
+        }
+    }
+
+    private UpperTree growUpperTree() {
+        UpperTree tree = upperTree != null ? upperTree : restoreOrCreateTree();
+        for (upperTree = tree; tree.getOpenLabels().length > 0; upperTree = tree) {
+            checkActive();
+            int levelCount = tree.getLevels().size();
+            // The number of levels is unknown in advance, and each tends to have fewer rows than the last.
+            progress.advanceTo(ProgressReporter.Phase.TRAIN, 1 - Math.pow(0.7, levelCount));
+            workspace.getValues().publishTree(tree);
+            Level level = tree.createLevel(services.levelTrainer.trainLevel(workspace, job, tree, this::checkActive));
+            workspace.getValues().publishLevel(levelCount, level);
+            tree = tree.grow(
+                    level, services.reduceTree.reduceAll(workspace, job, new PartitionTask.TakeCensus(levelCount + 1)));
+            saveCheckpointInBackground(tree);
+        }
+        return tree;
+    }
+
+    private UpperTree restoreOrCreateTree() {
+        Build build = getBuild();
+        Build.Checkpoint checkpoint = build.checkpoint();
+        if (checkpoint != null) {
+            AtomicReference<byte[]> bytes = new AtomicReference<>();
+            if (Tasks.tryAction(
+                    "Loading a checkpoint", () -> bytes.set(services.transfer.loadBytes(checkpoint.blob())))) {
+                inputChecksum = checkpoint.rowChecksum();
+                return UpperTree.fromBytes(Objects.requireNonNull(bytes.get()));
+            }
+        }
+        long rowCount = build.specification().rowCount();
+        progress.advanceTo(ProgressReporter.Phase.SCAN, 0);
+        inputChecksum = rowCount == 0 ? 0 : services.reduceTree.reduceAll(workspace, job, new PartitionTask.SumRows());
+        return UpperTree.createRoot(
+                workspace.getParameters(),
+                workspace.getDimension(),
+                rowCount,
+                0,
+                rowCount - 1,
+                build.subtreeRowLimit());
+    }
+
+    /** A checkpoint only saves time, so the build neither waits for it nor fails with it. */
+    private void saveCheckpointInBackground(UpperTree tree) {
+        int levelCount = tree.getLevels().size();
+        long rowChecksum = inputChecksum;
+        node.scheduler()
+                .startThread(() -> Tasks.tryAction("Saving a checkpoint", () -> {
+                    Blob local = services.store.storeBytes(
+                            BlobNames.getCheckpointName(job.buildId(), levelCount), tree.toBytes());
+                    Build.Checkpoint checkpoint = new Build.Checkpoint(
+                            levelCount, rowChecksum, services.replicator.replicateLocalBlob(local));
+                    leadership.commitCommand(new BuildCommands.SaveCheckpoint(job.buildId(), checkpoint));
+                }));
+    }
+
+    private void buildMissingShards(UpperTree tree, ShardPlan plan) {
+        checkActive();
+        List<Integer> missingIndexes = IntStream.range(0, plan.getShardCount())
+                .filter(index -> !shards.containsKey(index))
+                .boxed()
+                .toList();
+        if (missingIndexes.isEmpty()) {
+            return;
+        }
+        Runnable reportProgress =
+                () -> progress.advanceTo(ProgressReporter.Phase.SHARDS, (double) shards.size() / plan.getShardCount());
+        reportProgress.run();
+        TaskDispatcher<ShardBuilder.Result> dispatcher = new TaskDispatcher<>(
+                node,
+                /* allowsStealing= */ true,
+                (worker, index) -> services.shardBuilder.requestShard(worker, job, tree, plan, index, null),
+                (index, result) -> {
+                    shards.put(index, result);
+                    reportProgress.run();
+                });
+        dispatcher.runTasks(missingIndexes, this::checkActive);
+    }
+
+    /** Publishes the version if all its files load on enough replicas; otherwise replaces those that do not. */
+    private boolean tryPublishVersion(UpperTree tree) {
+        progress.advanceTo(ProgressReporter.Phase.COMMIT, 0);
+        Manifest manifest = Manifest.create(
+                tree,
+                getBuild().subtreeRowLimit(),
+                shards.values().stream()
+                        .map(result -> ShardSummary.fromBytes(result.summary()))
+                        .toList());
+        if (manifest.getRowCount() != getBuild().specification().rowCount()
+                || manifest.getRowChecksum() != inputChecksum) {
+            throw new IllegalStateException(
+                    "the " + manifest.getRowCount() + " rows of the shards differ from the input");
+        }
+        Blob manifestBlob = services.replicator.replicateLocalBlob(
+                services.store.storeBytes(BlobNames.getManifestName(job.buildId()), manifest.toBytes()));
+        List<Blob> shardBlobs =
+                shards.values().stream().map(ShardBuilder.Result::blob).toList();
+        Map<String, Set<String>> confirmedNames = services.versionLoader.loadVersion(manifestBlob, shardBlobs);
+        UnaryOperator<Blob> keepConfirmed = blob -> blob.withReplicas(blob.replicas().stream()
+                .filter(worker -> confirmedNames.getOrDefault(worker, Set.of()).contains(blob.name()))
+                .toList());
+        Placement placement = services.replicator.getPlacement(node.getCatalog());
+        List<Blob> confirmedShards = shardBlobs.stream().map(keepConfirmed).toList();
+        List<Blob> deficientShards = confirmedShards.stream()
+                .filter(blob -> !placement.isSufficient(blob.replicas()))
+                .toList();
+        if (!deficientShards.isEmpty()) {
+            Set<String> failedNodes = new HashSet<>(node.getCatalog().members().keySet());
+            failedNodes.removeAll(confirmedNames.keySet());
+            restoreReplicas(deficientShards, failedNodes);
+            return false;
+        }
+        List<String> manifestHolders =
+                new ArrayList<>(keepConfirmed.apply(manifestBlob).replicas());
+        for (String worker : node.peers().listAvailableWorkers()) {
+            if (!placement.isSufficient(manifestHolders)
+                    && !manifestHolders.contains(worker)
+                    && confirmedNames.getOrDefault(worker, Set.of()).contains(manifestBlob.name())) {
+                manifestHolders.add(worker);
+            }
+        }
+        if (!placement.isSufficient(manifestHolders)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "too few workers have loaded " + manifestBlob.name());
+        }
+        leadership.commitCommand(new BuildCommands.PublishVersion(
+                job.buildId(), manifest.getTreeDigest(), manifestBlob.withReplicas(manifestHolders), confirmedShards));
+        return true;
+    }
+
+    /** Copies each shard from its remaining replicas. A shard that cannot be copied is forgotten and built again. */
+    private void restoreReplicas(List<Blob> deficientShards, Set<String> failedNodes) {
+        int concurrency = Math.max(1, node.peers().listAvailableWorkers().size());
+        List<Blob> restoredShards = node.tasks().mapParallel(deficientShards, concurrency, blob -> {
+            try {
+                return blob.replicas().isEmpty() ? blob : services.replicator.addReplicas(blob, failedNodes);
+            } catch (ApiException error) {
+                return blob.withReplicas(List.of());
+            }
+        });
+        for (Blob blob : restoredShards) {
+            shards.computeIfPresent(
+                    BlobNames.getShardIndex(blob.name()),
+                    (index, result) ->
+                            blob.replicas().isEmpty() ? null : new ShardBuilder.Result(blob, result.summary()));
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package org.gngtree.cluster.build;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.TaskDispatcher;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.RoundStatistics;
+import org.gngtree.core.gng.SampleSelector;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.tree.UpperTree;
+
+/**
+ * Trains the open nodes of the upper tree. Both execution plans produce the same bits, because the statistics of a
+ * round are integers that do not depend on how the rows are grouped.
+ */
+final class LevelTrainer {
+    private static final RpcMethod<TrainRequest, byte[][]> TRAIN = RpcMethod.define(
+            "build.train", RpcMethod.Purpose.TRAINING, RpcMethod.LONG_TIMEOUT, TrainRequest.class, byte[][].class);
+    /** Bounds the statistics in one message when many tree nodes exchange them. */
+    private static final int MAX_EXCHANGED_COORDINATE_COUNT = 8192;
+
+    private final NodeContext node;
+    private final ReduceTree reduceTree;
+    private final RowExchange rowExchange;
+    private final Semaphore memoryPermits;
+
+    LevelTrainer(
+            NodeContext node,
+            Workspaces workspaces,
+            ReduceTree reduceTree,
+            RowExchange rowExchange,
+            Semaphore memoryPermits) {
+        this.node = node;
+        this.reduceTree = reduceTree;
+        this.rowExchange = rowExchange;
+        this.memoryPermits = memoryPermits;
+        workspaces.registerHandler(TRAIN, this::trainLocally);
+    }
+
+    /** Returns the splitters of the open nodes of {@code tree}, whose shared values must be published. */
+    List<Splitter> trainLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
+        ClusterSettings.TrainingMode mode = node.settings().trainingMode();
+        Map<Integer, Splitter> splitters = new TreeMap<>();
+        List<Integer> exchangedLabels = new ArrayList<>();
+        List<Integer> gatheredLabels = new ArrayList<>();
+        for (int label : tree.getOpenLabels()) {
+            boolean exchangesStatistics = mode == ClusterSettings.TrainingMode.EXCHANGE_STATISTICS
+                    || (mode == ClusterSettings.TrainingMode.AUTOMATIC && label == 0)
+                    || tree.getSpec(label).splitById()
+                    || estimateSampleBytes(tree, label) > node.settings().memoryBytes() / 16;
+            (exchangesStatistics ? exchangedLabels : gatheredLabels).add(label);
+        }
+        exchangedLabels.stream()
+                .gather(Gatherers.windowFixed(MAX_EXCHANGED_COORDINATE_COUNT / tree.getDimension()))
+                .toList()
+                .forEach(labels -> splitters.putAll(exchangeStatistics(workspace, job, tree, labels, checkActive)));
+        splitters.putAll(gatherSamples(job, tree, gatheredLabels, checkActive));
+        return List.copyOf(splitters.values());
+    }
+
+    private Map<Integer, Splitter> exchangeStatistics(
+            Workspace workspace, BuildJob job, UpperTree tree, List<Integer> labels, Runnable checkActive) {
+        Map<Integer, Splitter> splitters = new TreeMap<>();
+        SortedMap<Integer, GngState> states = new TreeMap<>();
+        labels.forEach(label ->
+                states.put(label, GngState.start(tree.getParameters(), tree.getSpec(label), tree.getDimension())));
+        while (true) {
+            states.forEach((label, state) -> {
+                if (state.isFinished()) {
+                    splitters.put(label, state.toSplitter());
+                }
+            });
+            states.keySet().removeAll(splitters.keySet());
+            if (states.isEmpty()) {
+                return splitters;
+            }
+            checkActive.run();
+            PartitionTask.Accumulate round = new PartitionTask.Accumulate(
+                    tree.getLevels().size(),
+                    states.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                    states.values().stream().map(GngState::toBytes).toList());
+            Iterator<RoundStatistics> statistics =
+                    reduceTree.reduceAll(workspace, job, round).iterator();
+            states.replaceAll((label, state) -> state.update(statistics.next()));
+        }
+    }
+
+    private Map<Integer, Splitter> gatherSamples(
+            BuildJob job, UpperTree tree, List<Integer> labels, Runnable checkActive) {
+        List<int[]> groups = groupLabels(tree, labels);
+        Map<Integer, Splitter> splitters = new TreeMap<>();
+        TaskDispatcher<byte[][]> dispatcher = new TaskDispatcher<>(
+                node,
+                /* allowsStealing= */ true,
+                (worker, index) -> node.peers()
+                        .callNode(
+                                worker,
+                                TRAIN,
+                                new TrainRequest(job, tree.getLevels().size(), groups.get(index))),
+                (index, reply) -> {
+                    for (int member = 0; member < reply.length; member++) {
+                        splitters.put(groups.get(index)[member], Splitter.fromBytes(reply[member]));
+                    }
+                });
+        dispatcher.runTasks(IntStream.range(0, groups.size()).boxed().toList(), checkActive);
+        return splitters;
+    }
+
+    /** Forms about one group per worker, with samples of similar total size that fit a task's memory. */
+    private List<int[]> groupLabels(UpperTree tree, List<Integer> labels) {
+        long totalBytes = labels.stream()
+                .mapToLong(label -> estimateSampleBytes(tree, label))
+                .sum();
+        long workerCount = Math.max(1, node.peers().listAvailableWorkers().size());
+        long targetBytes = Math.min(totalBytes / workerCount, node.settings().maxSubtreeBytes() / 2);
+        List<int[]> groups = new ArrayList<>();
+        long groupBytes = 0;
+        for (int start = 0, index = 0; index < labels.size(); index++) {
+            groupBytes += estimateSampleBytes(tree, labels.get(index));
+            if (groupBytes >= targetBytes || index == labels.size() - 1) {
+                groups.add(labels.subList(start, index + 1).stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray());
+                start = index + 1;
+                groupBytes = 0;
+            }
+        }
+        return groups;
+    }
+
+    private static long estimateSampleBytes(UpperTree tree, int label) {
+        long rowCount =
+                SampleSelector.of(tree.getParameters(), tree.getSpec(label)).getExpectedRowCount();
+        return rowCount * (Long.BYTES + (long) tree.getDimension() * Float.BYTES);
+    }
+
+    private byte[][] trainLocally(Workspace workspace, TrainRequest request) {
+        workspace.getValues().getLevels(request.job(), request.levelCount());
+        SharedValues.OpenNodes openNodes = workspace.getValues().getOpenNodes(request.job(), request.levelCount());
+        int[] labels = request.labels();
+        return Tasks.runWithPermit(memoryPermits, () -> {
+            List<RowBlock> samples = Arrays.stream(labels)
+                    .mapToObj(label -> new RowBlock(workspace.getDimension(), 0))
+                    .toList();
+            rowExchange.pullSamples(workspace, request.job(), request.levelCount(), labels, samples);
+            List<Integer> indexes = IntStream.range(0, labels.length).boxed().toList();
+            return node.tasks()
+                    .mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
+                        NodeSpec spec = openNodes.specs().get(Arrays.binarySearch(openNodes.labels(), labels[index]));
+                        return node.scheduler()
+                                .runWork(
+                                        Scheduler.WorkClass.BACKGROUND,
+                                        () -> GngState.train(workspace.getParameters(), spec, samples.get(index))
+                                                .toBytes());
+                    })
+                    .toArray(byte[][]::new);
+        });
+    }
+
+    private record TrainRequest(BuildJob job, int levelCount, int[] labels) implements BuildJob.Request {}
+}

@@ -1,0 +1,154 @@
+package org.gngtree.cluster.build;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.SampleSelector;
+import org.gngtree.core.tree.Level;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this worker has derived from one partition: the label of each row, and the training sample of the next level.
+ *
+ * <p>Both are caches under the build's memory budget. Whatever is missing is recomputed from the chunk, which is how a
+ * replica takes over the partition of a failed worker.
+ */
+final class PartitionState {
+    /** A block is read whole if at least one in this many of its rows is sampled. */
+    private static final int DENSE_SAMPLE_RATIO = 32;
+
+    private final Workspace workspace;
+    private final Partition partition;
+    private final Memoizer<Integer, int[]> labelComputations = new Memoizer<>();
+    private final Memoizer<Integer, Map<Integer, RowBlock>> sampleComputations = new Memoizer<>();
+    private final CacheSlot<int[]> labelSlot = new CacheSlot<>();
+    private final CacheSlot<Map<Integer, RowBlock>> sampleSlot = new CacheSlot<>();
+
+    PartitionState(Workspace workspace, Partition partition) {
+        this.workspace = workspace;
+        this.partition = partition;
+    }
+
+    Partition getPartition() {
+        return partition;
+    }
+
+    <T> T readRows(ChunkReader.Action<T> action) {
+        return ChunkReader.readChunk(workspace.getStore(), partition.chunk(), workspace.getDimension(), action);
+    }
+
+    /** Returns the label of each row after {@code levelCount} levels. The caller must not modify the array. */
+    int[] getLabels(BuildJob job, int levelCount) {
+        List<Level> levels = workspace.getValues().getLevels(job, levelCount);
+        if (levelCount == 0) {
+            return new int[partition.rowCount()];
+        }
+        return labelComputations.computeShared(levelCount, () -> {
+            Cached<int[]> cached = labelSlot.cached;
+            if (cached != null && cached.levelCount() == levelCount) {
+                return cached.value();
+            }
+            int[] labels = cached != null && cached.levelCount() < levelCount
+                    ? advanceLabels(cached.value().clone(), levels.subList(cached.levelCount(), levelCount))
+                    : advanceLabels(new int[partition.rowCount()], levels);
+            labelSlot.offerValue(new Cached<>(levelCount, labels, (long) labels.length * Integer.BYTES));
+            return labels;
+        });
+    }
+
+    /** Returns, by label, the rows that the open nodes after {@code levelCount} levels train on. */
+    Map<Integer, RowBlock> getSample(BuildJob job, int levelCount) {
+        Cached<Map<Integer, RowBlock>> cached = sampleSlot.cached;
+        if (cached != null && cached.levelCount() == levelCount) {
+            return cached.value();
+        }
+        @Nullable SampleSelector[] selectors = workspace.getSelectors(job, levelCount);
+        int[] labels = getLabels(job, levelCount);
+        return sampleComputations.computeShared(levelCount, () -> {
+            Map<Integer, RowBlock> sample = readRows(reader -> collectSample(reader, labels, selectors));
+            long byteCount = sample.values().stream()
+                    .mapToLong(RowBlock::getSerializedSize)
+                    .sum();
+            sampleSlot.offerValue(new Cached<>(levelCount, sample, byteCount));
+            return sample;
+        });
+    }
+
+    /** Frees the caches. */
+    void clearCaches() {
+        labelSlot.clearValue();
+        sampleSlot.clearValue();
+    }
+
+    private int[] advanceLabels(int[] labels, List<Level> levels) {
+        return readRows(reader -> {
+            for (int start = 0; start < labels.length; start += reader.getBlockRowCount()) {
+                int[] blockLabels =
+                        Arrays.copyOfRange(labels, start, Math.min(labels.length, start + reader.getBlockRowCount()));
+                if (Arrays.stream(blockLabels).anyMatch(levels.getFirst()::splitsLabel)) {
+                    RowBlock block = reader.readBlock(partition.firstRow() + start, blockLabels.length);
+                    levels.forEach(level -> level.advanceLabels(block, blockLabels));
+                    System.arraycopy(blockLabels, 0, labels, start, blockLabels.length);
+                }
+            }
+            return labels;
+        });
+    }
+
+    private Map<Integer, RowBlock> collectSample(ChunkReader reader, int[] labels, @Nullable SampleSelector[] selectors)
+            throws IOException {
+        Map<Integer, RowBlock> sample = new HashMap<>();
+        int[] sampledRows = new int[Math.min(labels.length, reader.getBlockRowCount())];
+        long firstId = partition.getFirstId();
+        for (int start = 0; start < labels.length; start += sampledRows.length) {
+            int end = Math.min(labels.length, start + sampledRows.length);
+            int sampledCount = 0;
+            for (int row = start; row < end; row++) {
+                SampleSelector selector = labels[row] < selectors.length ? selectors[labels[row]] : null;
+                if (selector != null && selector.contains(firstId + row)) {
+                    sampledRows[sampledCount++] = row;
+                }
+            }
+            boolean isDense = sampledCount * DENSE_SAMPLE_RATIO >= end - start;
+            RowBlock block = isDense ? reader.readBlock(partition.firstRow() + start, end - start) : null;
+            for (int index = 0; index < sampledCount; index++) {
+                int row = sampledRows[index];
+                RowBlock rows = sample.computeIfAbsent(labels[row], label -> new RowBlock(workspace.getDimension(), 4));
+                if (block != null) {
+                    rows.addRow(block, row - start);
+                } else {
+                    rows.addRow(reader.readBlock(partition.firstRow() + row, 1), 0);
+                }
+            }
+        }
+        return sample;
+    }
+
+    private record Cached<T>(int levelCount, T value, long byteCount) {}
+
+    /** Holds the value of the deepest level seen, as far as the budget allows. */
+    private final class CacheSlot<T> {
+        private volatile @Nullable Cached<T> cached;
+
+        synchronized void offerValue(Cached<T> offered) {
+            Cached<T> previous = cached;
+            if (previous == null || previous.levelCount() < offered.levelCount()) {
+                clearValue();
+                cached = workspace.reserveCacheBytes(offered.byteCount()) ? offered : null;
+            }
+        }
+
+        synchronized void clearValue() {
+            Cached<T> previous = cached;
+            if (previous != null) {
+                workspace.reserveCacheBytes(-previous.byteCount());
+                cached = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package org.gngtree.cluster.build;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.RoundStatistics;
+import org.gngtree.core.tree.Census;
+import org.gngtree.core.tree.Level;
+
+/**
+ * A pure function of one partition whose results merge exactly, so the total is the same for any partitioning.
+ *
+ * @param <T> the result type
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "task")
+@JsonSubTypes({
+    @JsonSubTypes.Type(PartitionTask.SumRows.class),
+    @JsonSubTypes.Type(PartitionTask.Accumulate.class),
+    @JsonSubTypes.Type(PartitionTask.TakeCensus.class),
+    @JsonSubTypes.Type(PartitionTask.SortByShard.class)
+})
+sealed interface PartitionTask<T> {
+    /** Fetches the shared values that the task needs, so that this node can pass them on. */
+    void fetchValues(SharedValues values, BuildJob job);
+
+    /** Returns the function that computes the result of a partition index. */
+    IntFunction<T> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job);
+
+    T mergeResults(T first, T second);
+
+    byte[] encodeResult(T result);
+
+    T decodeResult(byte[] bytes);
+
+    /** A task whose results are added. */
+    sealed interface Summing extends PartitionTask<Long> {
+        @Override
+        default Long mergeResults(Long first, Long second) {
+            return first + second;
+        }
+
+        @Override
+        default byte[] encodeResult(Long result) {
+            return ByteBuffer.allocate(Long.BYTES).putLong(result).array();
+        }
+
+        @Override
+        default Long decodeResult(byte[] bytes) {
+            return ByteBuffer.wrap(bytes).getLong();
+        }
+    }
+
+    /** Computes the checksum of the input, and thereby reads it sequentially into the page cache. */
+    record SumRows() implements Summing {
+        @Override
+        public void fetchValues(SharedValues values, BuildJob job) {}
+
+        @Override
+        public IntFunction<Long> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+            return index -> {
+                PartitionState state = workspace.getPartitionState(index);
+                Partition partition = state.getPartition();
+                return state.readRows(reader -> reader.sumRows(partition.firstRow(), partition.rowCount()));
+            };
+        }
+    }
+
+    /** Accumulates one training round for the open nodes {@code labels}, whose frozen neurons are {@code states}. */
+    record Accumulate(int levelCount, int[] labels, List<byte[]> states)
+            implements PartitionTask<List<RoundStatistics>> {
+        private static final Codec<byte[][]> RESULT_CODEC = Codec.createCbor(byte[][].class);
+
+        @Override
+        public void fetchValues(SharedValues values, BuildJob job) {
+            values.getLevels(job, levelCount);
+            values.getOpenNodes(job, levelCount);
+        }
+
+        @Override
+        public IntFunction<List<RoundStatistics>> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+            List<GngState> decoded = states.stream().map(GngState::fromBytes).toList();
+            RowBlock noRows = new RowBlock(workspace.getDimension(), 0);
+            return partitionIndex -> {
+                Map<Integer, RowBlock> sample =
+                        workspace.getPartitionState(partitionIndex).getSample(job, levelCount);
+                return scheduler.runWork(
+                        Scheduler.WorkClass.BACKGROUND,
+                        () -> IntStream.range(0, labels.length)
+                                .mapToObj(index ->
+                                        decoded.get(index).accumulate(sample.getOrDefault(labels[index], noRows)))
+                                .toList());
+            };
+        }
+
+        @Override
+        public List<RoundStatistics> mergeResults(List<RoundStatistics> first, List<RoundStatistics> second) {
+            return IntStream.range(0, labels.length)
+                    .mapToObj(index -> first.get(index).merge(second.get(index)))
+                    .toList();
+        }
+
+        @Override
+        public byte[] encodeResult(List<RoundStatistics> result) {
+            return RESULT_CODEC
+                    .encoder()
+                    .apply(result.stream().map(RoundStatistics::toBytes).toArray(byte[][]::new));
+        }
+
+        @Override
+        public List<RoundStatistics> decodeResult(byte[] bytes) {
+            return Arrays.stream(RESULT_CODEC.decoder().apply(bytes))
+                    .map(RoundStatistics::fromBytes)
+                    .toList();
+        }
+    }
+
+    /** Assigns the rows to the children of level {@code levelCount - 1} and counts them. */
+    record TakeCensus(int levelCount) implements PartitionTask<Census> {
+        @Override
+        public void fetchValues(SharedValues values, BuildJob job) {
+            values.getLevels(job, levelCount);
+        }
+
+        @Override
+        public IntFunction<Census> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+            Level level = workspace.getValues().getLevels(job, levelCount).getLast();
+            return index -> {
+                PartitionState state = workspace.getPartitionState(index);
+                int[] labels = state.getLabels(job, levelCount);
+                return scheduler.runWork(
+                        Scheduler.WorkClass.BACKGROUND,
+                        () -> level.takeCensus(state.getPartition().getFirstId(), labels));
+            };
+        }
+
+        @Override
+        public Census mergeResults(Census first, Census second) {
+            return first.merge(second);
+        }
+
+        @Override
+        public byte[] encodeResult(Census result) {
+            return result.toBytes();
+        }
+
+        @Override
+        public Census decodeResult(byte[] bytes) {
+            return Census.fromBytes(bytes);
+        }
+    }
+
+    /** Writes the shuffle files and counts their rows. */
+    record SortByShard(int levelCount) implements Summing {
+        @Override
+        public void fetchValues(SharedValues values, BuildJob job) {
+            values.getLevels(job, levelCount);
+            values.getShardMap(job);
+        }
+
+        @Override
+        public IntFunction<Long> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+            return index -> {
+                workspace.getShuffleFile(job, levelCount, index);
+                return (long) workspace.getPartitionState(index).getPartition().rowCount();
+            };
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package org.gngtree.cluster.build;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.core.tree.UpperTree;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one shard on a worker: pulls its rows, builds its subtrees, writes the file and replicates it. */
+final class ShardBuilder {
+    private static final RpcMethod<Request, Result> BUILD_SHARD = RpcMethod.define(
+            "build.shard", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, Request.class, Result.class);
+
+    private final NodeContext node;
+    private final BlobReplicator replicator;
+    private final RowExchange rowExchange;
+    private final Semaphore memoryPermits;
+
+    ShardBuilder(
+            NodeContext node,
+            Workspaces workspaces,
+            BlobReplicator replicator,
+            RowExchange rowExchange,
+            Semaphore memoryPermits) {
+        this.node = node;
+        this.replicator = replicator;
+        this.rowExchange = rowExchange;
+        this.memoryPermits = memoryPermits;
+        workspaces.registerHandler(BUILD_SHARD, this::handleRequest);
+    }
+
+    /**
+     * Has {@code worker} build a shard of the published {@code plan}.
+     *
+     * @param lostBlob the file that a repair must reproduce on that worker alone; null for a new, replicated shard
+     */
+    Result requestShard(
+            String worker, BuildJob job, UpperTree tree, ShardPlan plan, int shardIndex, @Nullable Blob lostBlob) {
+        int[] labels = plan.getLabels(shardIndex);
+        List<NodeSpec> specs = Arrays.stream(labels).mapToObj(tree::getSpec).toList();
+        return node.peers()
+                .callNode(
+                        worker,
+                        BUILD_SHARD,
+                        new Request(job, tree.getLevels().size(), shardIndex, labels, specs, lostBlob));
+    }
+
+    private Result handleRequest(Workspace workspace, Request request) {
+        Memoizer<Integer, Result> results = workspace.getShardResults();
+        results.findValue(request.shardIndex())
+                .filter(previous -> !workspace.getStore().checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
+                .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
+        Result result = results.getValue(
+                request.shardIndex(), () -> Tasks.runWithPermit(memoryPermits, () -> buildShard(workspace, request)));
+        return request.lostBlob() != null
+                ? result
+                : new Result(replicator.replicateLocalBlob(result.blob()), result.summary());
+    }
+
+    private Result buildShard(Workspace workspace, Request request) {
+        BuildJob job = request.job();
+        workspace.getValues().getLevels(job, request.levelCount());
+        workspace.getValues().getShardMap(job);
+        String name = BlobNames.getShardName(job.buildId(), request.shardIndex());
+        long rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
+        try (BlobStore.TemporaryFile file = workspace
+                .getStore()
+                .createTemporaryFile(BuildSizing.estimateShardBytes(rowCount, workspace.getDimension()))) {
+            List<Subtree> subtrees = buildSubtrees(workspace, request);
+            ShardSummary summary = file.writeContents(
+                    Scheduler.WorkClass.BACKGROUND, output -> ShardWriter.write(output, name, subtrees));
+            Blob lostBlob = request.lostBlob();
+            if (lostBlob != null && !file.matchesBlob(lostBlob)) {
+                throw new IllegalStateException("the rebuilt shard " + name + " differs from the lost one");
+            }
+            return new Result(file.commitAs(name), summary.toBytes());
+        }
+    }
+
+    private List<Subtree> buildSubtrees(Workspace workspace, Request request) {
+        int[] sortedLabels = Arrays.stream(request.labels()).sorted().toArray();
+        RowBlock[] blocks = new RowBlock[sortedLabels.length];
+        int[] blockIndexes = Arrays.stream(request.labels())
+                .map(label -> Arrays.binarySearch(sortedLabels, label))
+                .toArray();
+        for (int index = 0; index < blocks.length; index++) {
+            int rowCount = Math.toIntExact(request.specs().get(index).rowCount());
+            blocks[blockIndexes[index]] = new RowBlock(workspace.getDimension(), rowCount);
+        }
+        rowExchange.pullShard(
+                workspace,
+                request.job(),
+                request.levelCount(),
+                request.shardIndex(),
+                sortedLabels,
+                Arrays.asList(blocks));
+        RowBlock released = new RowBlock(workspace.getDimension(), 0);
+        List<Integer> indexes = IntStream.range(0, blocks.length).boxed().toList();
+        return node.tasks().mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
+            NodeSpec spec = request.specs().get(index);
+            RowBlock rows = blocks[blockIndexes[index]];
+            blocks[blockIndexes[index]] = released;
+            if (rows.getRowCount() != spec.rowCount()) {
+                throw new IllegalStateException("the shuffle delivered " + rows.getRowCount() + " rows for " + spec);
+            }
+            return node.scheduler()
+                    .runWork(
+                            Scheduler.WorkClass.BACKGROUND,
+                            () -> SubtreeBuilder.build(workspace.getParameters(), spec, rows));
+        });
+    }
+
+    /** A stored shard and its encoded {@link ShardSummary}. */
+    record Result(Blob blob, byte[] summary) {}
+
+    private record Request(
+            BuildJob job,
+            int levelCount,
+            int shardIndex,
+            int[] labels,
+            List<NodeSpec> specs,
+            @Nullable Blob lostBlob) implements BuildJob.Request {}
+}

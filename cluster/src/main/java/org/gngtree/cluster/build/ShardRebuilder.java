@@ -1,0 +1,64 @@
+package org.gngtree.cluster.build;
+
+import java.util.List;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.RepairPlanner;
+import org.gngtree.core.shard.Manifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rebuilds, bit for bit, the shards that have lost every replica, from the input of their build. Runs on the leader. */
+public final class ShardRebuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRebuilder.class);
+    private static final int CONCURRENCY = 8;
+
+    private final BuildServices services;
+    private final Leadership leadership;
+    private final RepairPlanner repairPlanner;
+
+    public ShardRebuilder(BuildServices services, Leadership leadership, RepairPlanner repairPlanner) {
+        this.services = services;
+        this.leadership = leadership;
+        this.repairPlanner = repairPlanner;
+    }
+
+    /** Rebuilds each lost shard on one of its replicas. The other replicas then fetch it from there. */
+    public void rebuildLostShards() {
+        Catalog catalog = leadership.getCatalog();
+        List<Blob> lostShards = catalog.blobs().values().stream()
+                .filter(blob -> BlobNames.isShard(blob.name())
+                        && repairPlanner.findRebuildTarget(blob).isPresent())
+                .toList();
+        services.node
+                .tasks()
+                .mapParallel(
+                        lostShards,
+                        CONCURRENCY,
+                        blob -> Tasks.tryAction(
+                                "Rebuilding " + blob.name(),
+                                () -> repairPlanner
+                                        .findRebuildTarget(blob)
+                                        .ifPresent(worker -> rebuildShard(catalog, blob, worker))));
+    }
+
+    private void rebuildShard(Catalog catalog, Blob blob, String worker) {
+        LOG.warn("Shard {} has no intact replica; rebuilding it on {}", blob.name(), worker);
+        long buildId = BlobNames.getOwnerId(blob.name());
+        BuildJob job = new BuildJob(buildId, catalog.revision(), true, services.node.getName());
+        services.workspaces.useWorkspace(job, workspace -> {
+            Manifest manifest = services.manifests.getManifest(catalog, buildId).manifest();
+            workspace.getValues().publishPlan(manifest.getUpperTree(), manifest.getPlan());
+            return services.shardBuilder.requestShard(
+                    worker,
+                    job,
+                    manifest.getUpperTree(),
+                    manifest.getPlan(),
+                    BlobNames.getShardIndex(blob.name()),
+                    blob);
+        });
+    }
+}

@@ -1,0 +1,129 @@
+package org.gngtree.cluster.build;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.gng.SampleSelector;
+import org.gngtree.core.gng.TreeParameters;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one build on one node. All of it can be recomputed, so losing it costs time only. */
+final class Workspace {
+    private final NodeContext node;
+    private final BlobStore store;
+    private final TreeParameters parameters;
+    private final int dimension;
+    private final List<Partition> partitions;
+    private final SharedValues values;
+    private final Map<Integer, PartitionState> partitionStates = new ConcurrentHashMap<>();
+    private final Memoizer<Integer, @Nullable SampleSelector[]> selectorsByLevel = new Memoizer<>();
+    private final Memoizer<Integer, ShuffleFile> shuffleFiles = new Memoizer<>();
+    private final List<ShuffleFile> createdFiles = new CopyOnWriteArrayList<>();
+    private final Memoizer<Integer, ShardBuilder.Result> shardResults = new Memoizer<>();
+    private final Semaphore sortPermits;
+    private long cacheBytes;
+
+    Workspace(NodeContext node, BlobStore store, Catalog catalog, long buildId) {
+        Build.Specification specification = catalog.requireBuild(buildId).specification();
+        this.node = node;
+        this.store = store;
+        this.parameters = new TreeParameters(specification.seed(), specification.leafSize());
+        this.dimension = catalog.requireDataset(specification.dataset()).dimension();
+        this.partitions = Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount());
+        this.values = new SharedValues(node);
+        this.sortPermits = new Semaphore(node.getTaskSlotCount(), true);
+    }
+
+    BlobStore getStore() {
+        return store;
+    }
+
+    TreeParameters getParameters() {
+        return parameters;
+    }
+
+    int getDimension() {
+        return dimension;
+    }
+
+    SharedValues getValues() {
+        return values;
+    }
+
+    Memoizer<Integer, ShardBuilder.Result> getShardResults() {
+        return shardResults;
+    }
+
+    List<Integer> listPartitionIndexes() {
+        return IntStream.range(0, partitions.size()).boxed().toList();
+    }
+
+    /** Returns the workers that can scan a partition. All nodes prefer the same one, which holds the cached state. */
+    List<String> orderReplicas(int partitionIndex) {
+        Partition partition = partitions.get(partitionIndex);
+        List<String> replicas = new ArrayList<>(
+                node.getCatalog().requireBlob(partition.chunk().blobName()).replicas());
+        Collections.rotate(replicas, -partition.replicaOffset());
+        return node.peers().orderByHealth(replicas);
+    }
+
+    PartitionState getPartitionState(int partitionIndex) {
+        return partitionStates.computeIfAbsent(
+                partitionIndex, index -> new PartitionState(this, partitions.get(index)));
+    }
+
+    /** Returns the sample selector of each open label after {@code levelCount} levels, indexed by label. */
+    @Nullable
+    SampleSelector[] getSelectors(BuildJob job, int levelCount) {
+        return selectorsByLevel.getValue(levelCount, () -> {
+            SharedValues.OpenNodes openNodes = values.getOpenNodes(job, levelCount);
+            int[] labels = openNodes.labels();
+            @Nullable SampleSelector[] selectors = new SampleSelector[labels[labels.length - 1] + 1];
+            for (int index = 0; index < labels.length; index++) {
+                selectors[labels[index]] =
+                        SampleSelector.of(parameters, openNodes.specs().get(index));
+            }
+            return selectors;
+        });
+    }
+
+    ShuffleFile getShuffleFile(BuildJob job, int levelCount, int partitionIndex) {
+        return shuffleFiles.getValue(partitionIndex, () -> {
+            PartitionState state = getPartitionState(partitionIndex);
+            SharedValues.ShardMap shardMap = values.getShardMap(job);
+            int[] labels = state.getLabels(job, levelCount);
+            ShuffleFile file =
+                    Tasks.runWithPermit(sortPermits, () -> ShuffleFile.create(this, state, labels, shardMap));
+            createdFiles.add(file);
+            state.clearCaches();
+            return file;
+        });
+    }
+
+    /** Makes the next request recreate the shuffle file of a partition. */
+    void discardShuffleFile(int partitionIndex) {
+        shuffleFiles.removeKeys(index -> index == partitionIndex);
+    }
+
+    /** Adds {@code byteCount}, which may be negative, to the cached bytes unless that exceeds the budget. */
+    synchronized boolean reserveCacheBytes(long byteCount) {
+        boolean fits = cacheBytes + byteCount <= node.settings().memoryBytes() / 4;
+        cacheBytes += fits ? byteCount : 0;
+        return fits;
+    }
+
+    void deleteScratchFiles() {
+        createdFiles.forEach(file -> Tasks.tryAction("Deleting a shuffle file", file::close));
+    }
+}

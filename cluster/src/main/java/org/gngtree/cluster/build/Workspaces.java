@@ -1,0 +1,90 @@
+package org.gngtree.cluster.build;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.storage.BlobStore;
+
+/** The workspaces of this node. One is discarded once it is unused and its build has ended or gone quiet. */
+final class Workspaces {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration REPAIR_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final Map<Long, Entry> entries = new TreeMap<>();
+
+    Workspaces(NodeContext node, BlobStore store) {
+        this.node = node;
+        this.store = store;
+    }
+
+    /** Serves {@code method} with the workspace of each request's build. */
+    <Q extends BuildJob.Request, R> void registerHandler(RpcMethod<Q, R> method, BiFunction<Workspace, Q, R> handler) {
+        node.rpc()
+                .registerHandler(
+                        method, request -> useWorkspace(request.job(), workspace -> handler.apply(workspace, request)));
+    }
+
+    <T> T useWorkspace(BuildJob job, Function<Workspace, T> action) {
+        Catalog catalog = node.catalogClient().awaitRevision(job.revision());
+        if (!job.repair() && !catalog.isOwnerActive(job.buildId())) {
+            throw new ApiException(ErrorCode.CONFLICT, "build " + job.buildId() + " has ended");
+        }
+        Entry entry;
+        synchronized (this) {
+            entry = entries.computeIfAbsent(job.buildId(), id -> new Entry(new Workspace(node, store, catalog, id)));
+            entry.userCount++;
+            entry.isRepair |= job.repair();
+        }
+        try {
+            return action.apply(entry.workspace);
+        } finally {
+            synchronized (this) {
+                entry.userCount--;
+                entry.lastUseNanoTime = node.scheduler().getNanoTime();
+            }
+        }
+    }
+
+    void discardUnusedWorkspaces() {
+        List<Workspace> discarded = new ArrayList<>();
+        synchronized (this) {
+            entries.entrySet()
+                    .removeIf(entry ->
+                            isExpired(entry.getKey(), entry.getValue()) && discarded.add(entry.getValue().workspace));
+        }
+        discarded.forEach(Workspace::deleteScratchFiles);
+    }
+
+    private boolean isExpired(long buildId, Entry entry) {
+        if (entry.userCount > 0) {
+            return false;
+        }
+        if (entry.isRepair) {
+            return node.tasks().hasElapsed(entry.lastUseNanoTime, REPAIR_IDLE_TIMEOUT);
+        }
+        return !node.getCatalog().isOwnerActive(buildId)
+                || node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
+    }
+
+    private static final class Entry {
+        private final Workspace workspace;
+        private int userCount;
+        private boolean isRepair;
+        private long lastUseNanoTime;
+
+        Entry(Workspace workspace) {
+            this.workspace = workspace;
+        }
+    }
+}

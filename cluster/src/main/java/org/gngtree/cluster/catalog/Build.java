@@ -1,0 +1,102 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.Locale;
+import java.util.Map;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A build from its submission on.
+ *
+ * @param subtreeRowLimit fixed when the build starts, so that every leader derives the same shards; 0 while queued
+ * @param checkpoint the newest stored upper tree
+ * @param version set by the entry that publishes the tree; the build is reported as committed once nodes serve it
+ */
+public record Build(
+        long id,
+        Specification specification,
+        BuildState state,
+        long subtreeRowLimit,
+        Progress progress,
+        @Nullable Checkpoint checkpoint,
+        @Nullable Version version,
+        @Nullable Outcome outcome) {
+
+    Build withStart(long limit) {
+        return new Build(id, specification, BuildState.RUNNING, limit, progress, checkpoint, version, outcome);
+    }
+
+    Build withProgress(Progress newProgress) {
+        return new Build(id, specification, state, subtreeRowLimit, newProgress, checkpoint, version, outcome);
+    }
+
+    Build withCheckpoint(Checkpoint newCheckpoint) {
+        return new Build(id, specification, state, subtreeRowLimit, progress, newCheckpoint, version, outcome);
+    }
+
+    Build withVersion(Version newVersion) {
+        return new Build(id, specification, state, subtreeRowLimit, progress, checkpoint, newVersion, outcome);
+    }
+
+    Build withOutcome(BuildState finalState, Outcome newOutcome) {
+        Progress finalProgress = new Progress(
+                finalState == BuildState.COMMITTED ? 1 : progress.fraction(),
+                finalState.name().toLowerCase(Locale.ROOT),
+                null,
+                progress.phaseSeconds());
+        return new Build(id, specification, finalState, subtreeRowLimit, finalProgress, null, version, newOutcome);
+    }
+
+    /** Returns the public view of this build. */
+    public BuildStatus toStatus() {
+        Version committed = state == BuildState.COMMITTED ? version : null;
+        Map<String, Long> bytes = outcome == null ? null : outcome.networkBytes();
+        return new BuildStatus(
+                id,
+                specification.dataset(),
+                specification.seed(),
+                specification.leafSize(),
+                specification.rowCount(),
+                state,
+                progress.fraction(),
+                progress.phase(),
+                progress.waitingReason(),
+                committed == null ? null : committed.number(),
+                committed == null ? null : committed.treeDigest(),
+                outcome == null ? null : outcome.elapsedSeconds(),
+                progress.phaseSeconds(),
+                bytes == null
+                        ? null
+                        : bytes.values().stream().mapToLong(Long::longValue).sum(),
+                bytes,
+                outcome == null ? null : outcome.error());
+    }
+
+    /**
+     * What a build is asked to do. Its input is the first {@code chunkCount} chunks of the dataset.
+     *
+     * @param partitionCount the scheduling hint, or 0 for none
+     */
+    public record Specification(
+            String dataset,
+            long seed,
+            int leafSize,
+            int partitionCount,
+            int chunkCount,
+            long rowCount,
+            long submitEpochMillis) {}
+
+    /** How far a build has come, and why it cannot proceed if it is waiting. */
+    public record Progress(
+            double fraction, String phase, @Nullable String waitingReason, Map<String, Double> phaseSeconds) {}
+
+    /** A stored upper tree with {@code levelCount} levels, and the checksum of the build's input. */
+    public record Checkpoint(int levelCount, long rowChecksum, Blob blob) {}
+
+    /** What is known about a build once it is final. */
+    public record Outcome(
+            @Nullable Double elapsedSeconds,
+            @Nullable Map<String, Long> networkBytes,
+            @Nullable String error) {}
+}

@@ -1,0 +1,125 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ErrorCode;
+
+/** The commands that move a build through its life cycle. */
+public final class BuildCommands {
+    /** The highest progress of a build that is not committed. */
+    private static final double MAX_UNCOMMITTED_PROGRESS = 0.999;
+
+    private BuildCommands() {}
+
+    private static Build requireActiveBuild(CatalogEditor editor, long buildId) {
+        Build build = editor.getBase().requireBuild(buildId);
+        if (build.state().isFinal()) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "build " + buildId + " is already " + build.progress().phase());
+        }
+        return build;
+    }
+
+    /** Queues a build of the dataset's present rows and returns its id. */
+    public record SubmitBuild(
+            String key, String dataset, long seed, int leafSize, int partitionCount, long submitEpochMillis)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            String parameters = "a build with seed " + seed + ", leaf_size " + leafSize
+                    + (partitionCount == 0 ? "" : ", partitions " + partitionCount);
+            return editor.applyOnce("build/" + dataset + "/" + key, parameters, () -> {
+                Dataset input = editor.getBase().requireDataset(dataset);
+                Build.Specification specification = new Build.Specification(
+                        dataset,
+                        seed,
+                        leafSize,
+                        partitionCount,
+                        input.chunks().size(),
+                        input.rowCount(),
+                        submitEpochMillis);
+                Build.Progress progress = new Build.Progress(0, "queued", null, Map.of());
+                long id = editor.allocateId();
+                editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, progress, null, null, null));
+                return id;
+            });
+        }
+    }
+
+    /** Starts a queued build. A later leader keeps the first {@code subtreeRowLimit}. */
+    public record StartBuild(long buildId, long subtreeRowLimit) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Build build = requireActiveBuild(editor, buildId);
+            if (build.state() == BuildState.QUEUED) {
+                editor.putBuild(build.withStart(subtreeRowLimit));
+            }
+            return 0;
+        }
+    }
+
+    /** Records progress. The fraction keeps its high-water mark when a new leader repeats work. */
+    public record ReportProgress(long buildId, Build.Progress progress) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Build build = requireActiveBuild(editor, buildId);
+            double fraction = Math.clamp(progress.fraction(), build.progress().fraction(), MAX_UNCOMMITTED_PROGRESS);
+            editor.putBuild(build.withProgress(
+                    new Build.Progress(fraction, progress.phase(), progress.waitingReason(), progress.phaseSeconds())));
+            return 0;
+        }
+    }
+
+    /** Records a checkpoint unless a deeper one exists. */
+    public record SaveCheckpoint(long buildId, Build.Checkpoint checkpoint) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Build build = requireActiveBuild(editor, buildId);
+            Build.Checkpoint previous = build.checkpoint();
+            if (previous == null || previous.levelCount() <= checkpoint.levelCount()) {
+                editor.putBuild(build.withCheckpoint(checkpoint));
+            }
+            return 0;
+        }
+    }
+
+    /** The atomic commit: adds the version with all its files, and retires the oldest version beyond retention. */
+    public record PublishVersion(long buildId, String treeDigest, Blob manifest, List<Blob> shards) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Build build = requireActiveBuild(editor, buildId);
+            if (build.version() == null) {
+                Dataset dataset = editor.getBase()
+                        .requireDataset(build.specification().dataset())
+                        .appendVersion(buildId, shards.size(), treeDigest);
+                editor.putBlob(manifest);
+                shards.forEach(editor::putBlob);
+                editor.putDataset(dataset);
+                editor.putBuild(build.withVersion(dataset.versions().getLast()));
+            }
+            return 0;
+        }
+    }
+
+    /** Makes a build final. It becomes committed if and only if it has published its version. */
+    public record FinishBuild(long buildId, BuildState state, Build.Outcome outcome) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            if (editor.getBase().requireBuild(buildId).state() == state) {
+                return 0;
+            }
+            Build build = requireActiveBuild(editor, buildId);
+            if ((build.version() != null) != (state == BuildState.COMMITTED)) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "build " + buildId + " has " + (build.version() == null ? "not" : "already")
+                                + " published its version");
+            }
+            editor.putBuild(build.withOutcome(state, outcome));
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * The replicated state of the cluster: an immutable value that each committed {@link Command} turns into the next.
+ *
+ * @param revision the number of commands applied
+ * @param historyHash a hash of all applied commands, which exposes a replica from before a forced recovery
+ * @param lastId the highest id given to an import or a build; ids are never reused
+ * @param blobs the files of open imports, datasets and retained versions, by name
+ * @param idempotentResults the result of each request that had an idempotency key
+ */
+public record Catalog(
+        long revision,
+        long historyHash,
+        long lastId,
+        SortedMap<String, Member> members,
+        SortedMap<String, Dataset> datasets,
+        SortedMap<Long, Import> imports,
+        SortedMap<Long, Build> builds,
+        SortedMap<String, Blob> blobs,
+        SortedMap<String, IdempotentResult> idempotentResults) {
+
+    public static final Catalog EMPTY = new Catalog(
+            0,
+            0,
+            0,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty());
+
+    /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
+    public Catalog {
+        members = TreePMap.fromSortedMap(members);
+        datasets = TreePMap.fromSortedMap(datasets);
+        imports = TreePMap.fromSortedMap(imports);
+        builds = TreePMap.fromSortedMap(builds);
+        blobs = TreePMap.fromSortedMap(blobs);
+        idempotentResults = TreePMap.fromSortedMap(idempotentResults);
+    }
+
+    public Dataset requireDataset(String name) {
+        return requireFound(datasets.get(name), "dataset '" + name + "'");
+    }
+
+    public Import requireImport(long id) {
+        return requireFound(imports.get(id), "import " + id);
+    }
+
+    public Build requireBuild(long id) {
+        return requireFound(builds.get(id), "build " + id);
+    }
+
+    public Member requireMember(String name) {
+        return requireFound(members.get(name), "node '" + name + "'");
+    }
+
+    public Blob requireBlob(String name) {
+        return requireFound(blobs.get(name), "file " + name);
+    }
+
+    /** Returns the chunks that build {@code buildId} reads. */
+    public List<Chunk> getInput(long buildId) {
+        Build.Specification specification = requireBuild(buildId).specification();
+        return requireDataset(specification.dataset()).chunks().subList(0, specification.chunkCount());
+    }
+
+    /** Returns the oldest build that is not final, which is the one that runs. */
+    public Optional<Build> findActiveBuild() {
+        return builds.values().stream()
+                .filter(build -> !build.state().isFinal())
+                .findFirst();
+    }
+
+    /** Returns whether a build is running and not waiting, in which case maintenance yields to it. */
+    public boolean hasProgressingBuild() {
+        return findActiveBuild()
+                .filter(build -> build.progress().waitingReason() == null)
+                .isPresent();
+    }
+
+    /** Returns whether the import or build {@code ownerId} may still add files. An id from the future may. */
+    public boolean isOwnerActive(long ownerId) {
+        Import ownerImport = imports.get(ownerId);
+        Build ownerBuild = builds.get(ownerId);
+        return ownerId > lastId
+                || (ownerImport != null && ownerImport.state() == Import.State.OPEN)
+                || (ownerBuild != null && !ownerBuild.state().isFinal());
+    }
+
+    /** Returns the public view of dataset {@code name}. */
+    public DatasetStatus describeDataset(String name) {
+        Dataset dataset = requireDataset(name);
+        List<DatasetStatus.Version> versions = dataset.versions().stream()
+                .map(version -> new DatasetStatus.Version(
+                        version.number(),
+                        version.buildId(),
+                        requireBuild(version.buildId()).specification().rowCount(),
+                        version.treeDigest()))
+                .toList();
+        return new DatasetStatus(
+                name, dataset.dimension(), dataset.rowCount(), dataset.retainedVersionCount(), versions);
+    }
+
+    private static <T> T requireFound(@Nullable T value, String description) {
+        if (value == null) {
+            throw new ApiException(ErrorCode.NOT_FOUND, description + " does not exist");
+        }
+        return value;
+    }
+
+    /** The parameters of a request with an idempotency key, and the id or version number that it created. */
+    public record IdempotentResult(String parameters, long value) {}
+}

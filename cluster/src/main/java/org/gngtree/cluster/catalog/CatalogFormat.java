@@ -1,0 +1,44 @@
+package org.gngtree.cluster.catalog;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.gngtree.cluster.rpc.Codec;
+
+/**
+ * The stored form of log entries and snapshots: one format version byte, then zlib-compressed CBOR. Every node
+ * receives every entry from the leader, which makes compression worthwhile.
+ */
+final class CatalogFormat {
+    private static final int VERSION_INITIAL = 1;
+
+    private CatalogFormat() {}
+
+    static byte[] encodeValue(Object value) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.write(VERSION_INITIAL);
+        try (OutputStream output = new DeflaterOutputStream(bytes)) {
+            output.write(Codec.CBOR.writeValueAsBytes(value));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return bytes.toByteArray();
+    }
+
+    static <T> T decodeValue(byte[] bytes, Class<T> type) {
+        if (bytes[0] != VERSION_INITIAL) {
+            throw new IllegalStateException("the catalog has format version " + bytes[0]
+                    + ", but this release reads version " + VERSION_INITIAL + "; upgrade this node");
+        }
+        try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
+            return Codec.CBOR.readValue(input.readAllBytes(), type);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}

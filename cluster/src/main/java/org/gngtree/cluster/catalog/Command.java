@@ -1,0 +1,38 @@
+package org.gngtree.cluster.catalog;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * A deterministic change of the catalog. Commands are stored in the replicated log under their simple class names, so
+ * a released command keeps its name, its fields and its meaning.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
+@JsonSubTypes({
+    @JsonSubTypes.Type(MemberCommands.RegisterNode.class),
+    @JsonSubTypes.Type(MemberCommands.SetDraining.class),
+    @JsonSubTypes.Type(MemberCommands.RemoveNode.class),
+    @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),
+    @JsonSubTypes.Type(DatasetCommands.BeginImport.class),
+    @JsonSubTypes.Type(DatasetCommands.AddChunks.class),
+    @JsonSubTypes.Type(DatasetCommands.CommitImport.class),
+    @JsonSubTypes.Type(DatasetCommands.AbortImport.class),
+    @JsonSubTypes.Type(DatasetCommands.DeleteDataset.class),
+    @JsonSubTypes.Type(DatasetCommands.SetRetention.class),
+    @JsonSubTypes.Type(DatasetCommands.RollBack.class),
+    @JsonSubTypes.Type(BuildCommands.SubmitBuild.class),
+    @JsonSubTypes.Type(BuildCommands.StartBuild.class),
+    @JsonSubTypes.Type(BuildCommands.ReportProgress.class),
+    @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
+    @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
+    @JsonSubTypes.Type(BuildCommands.FinishBuild.class)
+})
+public interface Command {
+    /**
+     * Applies the change. Applying a command twice has the effect of applying it once.
+     *
+     * @return the id or version number that the command created, or 0
+     * @throws ApiException to reject the command
+     */
+    long applyTo(CatalogEditor editor);
+}

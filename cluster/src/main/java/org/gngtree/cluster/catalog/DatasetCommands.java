@@ -1,0 +1,165 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.pcollections.TreePMap;
+
+/** The commands that change imports, datasets and their retained versions. */
+public final class DatasetCommands {
+    private DatasetCommands() {}
+
+    /** Returns import {@code importId}, or throws if it is committed or aborted. */
+    public static Import requireOpenImport(Catalog catalog, long importId) {
+        Import openImport = catalog.requireImport(importId);
+        if (openImport.state() != Import.State.OPEN) {
+            String state = openImport.state().name().toLowerCase(Locale.ROOT);
+            throw new ApiException(ErrorCode.CONFLICT, "import " + importId + " is already " + state);
+        }
+        return openImport;
+    }
+
+    private static void checkDimension(Catalog catalog, String name, int dimension) {
+        Dataset dataset = catalog.datasets().get(name);
+        if (dataset != null && dataset.dimension() != dimension) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the rows have dimension " + dimension + ", but dataset '" + name + "' has dimension "
+                            + dataset.dimension());
+        }
+    }
+
+    /** Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. */
+    public record BeginImport(String key, String parameters, String dataset, int dimension, int maxChunkRowCount)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("import/" + dataset + "/" + key, parameters, () -> {
+                checkDimension(editor.getBase(), dataset, dimension);
+                long id = editor.allocateId();
+                editor.putImport(
+                        new Import(id, dataset, dimension, maxChunkRowCount, Import.State.OPEN, TreePMap.empty()));
+                return id;
+            });
+        }
+    }
+
+    /** A chunk that is durable on all its replicas. */
+    public record StoredChunk(int index, int rowCount, Blob blob) {}
+
+    /** Records chunks of an open import. */
+    public record AddChunks(long importId, List<StoredChunk> chunks) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Import openImport = requireOpenImport(editor.getBase(), importId);
+            for (StoredChunk chunk : chunks) {
+                Chunk previous = openImport.chunks().get(chunk.index());
+                if (previous == null) {
+                    openImport = openImport.withChunk(
+                            chunk.index(), new Chunk(chunk.blob().name(), 0, chunk.rowCount()));
+                    editor.putBlob(chunk.blob());
+                } else if (!previous.blobName().equals(chunk.blob().name())) {
+                    throw new ApiException(
+                            ErrorCode.CONFLICT,
+                            "chunk " + chunk.index() + " of import " + importId + " is already stored with other rows");
+                }
+            }
+            editor.putImport(openImport);
+            return 0;
+        }
+    }
+
+    /** Appends chunks 0 to {@code chunkCount - 1} to the dataset, which it creates if necessary. */
+    public record CommitImport(long importId, int chunkCount) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Catalog catalog = editor.getBase();
+            if (catalog.requireImport(importId).state() == Import.State.COMMITTED) {
+                return 0;
+            }
+            Import openImport = requireOpenImport(catalog, importId);
+            SortedMap<Integer, Chunk> chunks = openImport.chunks();
+            if (chunks.size() != chunkCount || (chunkCount > 0 && chunks.lastKey() != chunkCount - 1)) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "chunk_count is " + chunkCount + ", but import " + importId + " has " + chunks.size()
+                                + " chunks" + (chunks.isEmpty() ? "" : " with indexes up to " + chunks.lastKey()));
+            }
+            String name = openImport.dataset();
+            checkDimension(catalog, name, openImport.dimension());
+            Dataset dataset = catalog.datasets().get(name);
+            if (dataset == null) {
+                dataset = new Dataset(
+                        name,
+                        openImport.dimension(),
+                        0,
+                        List.of(),
+                        Dataset.DEFAULT_RETAINED_VERSION_COUNT,
+                        0,
+                        List.of());
+            }
+            editor.putDataset(dataset.appendChunks(chunks.values()));
+            editor.putImport(openImport.closeAs(Import.State.COMMITTED));
+            return 0;
+        }
+    }
+
+    /** Discards an open import. */
+    public record AbortImport(long importId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            if (editor.getBase().requireImport(importId).state() != Import.State.ABORTED) {
+                Import openImport = requireOpenImport(editor.getBase(), importId);
+                openImport.chunks().values().forEach(chunk -> editor.removeBlob(chunk.blobName()));
+                editor.putImport(openImport.closeAs(Import.State.ABORTED));
+            }
+            return 0;
+        }
+    }
+
+    /** Removes a dataset that no build needs. The key stops a delayed duplicate from removing a later namesake. */
+    public record DeleteDataset(String key, String dataset) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("delete/" + dataset + "/" + key, "a deletion", () -> {
+                for (Build build : editor.getBase().builds().values()) {
+                    if (!build.state().isFinal()
+                            && build.specification().dataset().equals(dataset)) {
+                        throw new ApiException(
+                                ErrorCode.CONFLICT,
+                                "build " + build.id() + " needs dataset '" + dataset + "'; cancel it or wait for it");
+                    }
+                }
+                editor.removeDataset(editor.getBase().requireDataset(dataset));
+                return 0;
+            });
+        }
+    }
+
+    /** Sets how many versions a dataset keeps. The key stops a delayed duplicate from undoing a later change. */
+    public record SetRetention(String key, String dataset, int versionCount) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("retention/" + dataset + "/" + key, "a retention change", () -> {
+                editor.putDataset(editor.getBase().requireDataset(dataset).retainVersions(versionCount));
+                return 0;
+            });
+        }
+    }
+
+    /** Publishes a retained version under the next number, so that version numbers only ever grow. */
+    public record RollBack(String key, String dataset, long version) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("rollback/" + dataset + "/" + key, "a rollback to version " + version, () -> {
+                Dataset current = editor.getBase().requireDataset(dataset);
+                Version target = current.requireVersion(version);
+                Dataset changed = current.appendVersion(target.buildId(), target.shardCount(), target.treeDigest());
+                editor.putDataset(changed);
+                return changed.lastVersionNumber();
+            });
+        }
+    }
+}

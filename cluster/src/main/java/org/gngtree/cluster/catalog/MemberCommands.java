@@ -1,0 +1,70 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.NodeDescriptor;
+
+/** The commands that change nodes and replica placement. */
+public final class MemberCommands {
+    private MemberCommands() {}
+
+    /** Adds a node or updates its description. */
+    public record RegisterNode(NodeDescriptor descriptor, int taskSlotCount) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Member previous = editor.getBase().members().get(descriptor.name());
+            editor.putMember(new Member(descriptor, taskSlotCount, previous != null && previous.draining()));
+            return 0;
+        }
+    }
+
+    /** Starts or stops draining a worker. At least {@code minWorkerCount} workers must remain to accept data. */
+    public record SetDraining(String worker, boolean draining, int minWorkerCount) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Member member = editor.getBase().requireMember(worker);
+            if (member.descriptor().role() != NodeRole.WORKER) {
+                throw new ApiException(ErrorCode.INVALID_REQUEST, "node '" + worker + "' is not a worker");
+            }
+            long remainingCount = editor.getBase().members().values().stream()
+                    .filter(other -> other.acceptsData() && !other.equals(member))
+                    .count();
+            if (draining && remainingCount < minWorkerCount) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "draining '" + worker + "' would leave " + remainingCount + " workers for " + minWorkerCount
+                                + " replicas; add a worker first");
+            }
+            editor.putMember(new Member(member.descriptor(), member.taskSlotCount(), draining));
+            return 0;
+        }
+    }
+
+    /** Forgets a node and its replicas. */
+    public record RemoveNode(String node) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            editor.removeMember(node);
+            return 0;
+        }
+    }
+
+    /** Replaces replica lists. A change is skipped if the list is no longer the one from which it was planned. */
+    public record ChangeReplicas(List<Change> changes) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            for (Change change : changes) {
+                Blob blob = editor.getBase().blobs().get(change.blobName());
+                if (blob != null && blob.replicas().equals(change.expectedReplicas())) {
+                    editor.putBlob(blob.withReplicas(change.replicas()));
+                }
+            }
+            return 0;
+        }
+
+        /** The new replica list of one blob. */
+        public record Change(String blobName, List<String> expectedReplicas, List<String> replicas) {}
+    }
+}

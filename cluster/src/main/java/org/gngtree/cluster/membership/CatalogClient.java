@@ -1,0 +1,156 @@
+package org.gngtree.cluster.membership;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of the catalog, and its connection to the leader.
+ *
+ * <p>The replica holds committed state only, but may lag. It lives in memory, so a restarted node knows nothing until
+ * a leader has answered it, and an old disk can never bring back an old catalog.
+ */
+public final class CatalogClient {
+    /** Covers the detection of a silent leader and an election. */
+    private static final Duration LEADER_SEARCH_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final List<String> configuredAddresses;
+    private final Scheduler scheduler;
+    private final Tasks tasks;
+    private final Rpc rpc;
+    private final Memoizer<Long, Catalog> revisionWaits = new Memoizer<>();
+    private volatile Catalog catalog = Catalog.EMPTY;
+    private volatile boolean isSynchronized;
+    private volatile Set<String> silentNodes = Set.of();
+    private volatile String preferredAddress;
+
+    public CatalogClient(List<String> coordinatorAddresses, Scheduler scheduler, Rpc rpc) {
+        this.configuredAddresses = coordinatorAddresses;
+        this.scheduler = scheduler;
+        this.tasks = new Tasks(scheduler);
+        this.rpc = rpc;
+        this.preferredAddress = coordinatorAddresses.getFirst();
+    }
+
+    /** Returns the replica without waiting. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns whether the replica has been current at some time since this node started. */
+    public boolean isSynchronized() {
+        return isSynchronized;
+    }
+
+    /** Returns whether the leader last reported that it has no recent heartbeat from {@code node}. */
+    public boolean isSilent(String node) {
+        return silentNodes.contains(node);
+    }
+
+    /** Returns a catalog that includes every command committed before the call. */
+    public Catalog readLatest() {
+        return synchronize(true, null);
+    }
+
+    /** Returns a catalog with at least {@code revision}, which must be committed. */
+    public Catalog awaitRevision(long revision) {
+        while (catalog.revision() < revision || !isSynchronized) {
+            if (revisionWaits.computeShared(revision, this::readLatest).revision() < revision) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "catalog revision " + revision + " does not exist");
+            }
+        }
+        return catalog;
+    }
+
+    /** Applies {@code lookup} to the replica, and if it fails, to the latest catalog. */
+    public <T> T lookUp(Function<Catalog, T> lookup) {
+        if (!isSynchronized) {
+            return lookup.apply(readLatest());
+        }
+        try {
+            return lookup.apply(catalog);
+        } catch (ApiException error) {
+            return lookup.apply(readLatest());
+        }
+    }
+
+    public void sendHeartbeat(Heartbeat heartbeat) {
+        synchronize(!isSynchronized, heartbeat);
+    }
+
+    /** Commits {@code command}, applies it to the replica, and returns its value. */
+    public long submitCommand(Command command) {
+        CommandResult result = callLeader(LeaderMethods.SUBMIT, new LeaderMethods.SubmitRequest(command));
+        long value = result.requireValue();
+        awaitRevision(result.revision());
+        return value;
+    }
+
+    /** Tries the coordinators in turn, starting with the last leader, until one replies as the leader. */
+    public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+        long startNanoTime = scheduler.getNanoTime();
+        String address = preferredAddress;
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                R reply = rpc.callAddress(address, method, request);
+                preferredAddress = address;
+                return reply;
+            } catch (ApiException error) {
+                if (!error.getCode().isRetryable()) {
+                    throw error;
+                }
+                List<String> addresses = listCoordinatorAddresses();
+                address = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+                preferredAddress = address;
+                if (tasks.hasElapsed(startNanoTime, LEADER_SEARCH_TIMEOUT)) {
+                    throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is available: " + error.getMessage());
+                }
+                if (attemptCount % addresses.size() == 0) {
+                    tasks.sleep(RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    private Catalog synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
+        Catalog requested = catalog;
+        LeaderMethods.SyncRequest request =
+                new LeaderMethods.SyncRequest(requested.revision(), requested.historyHash(), linearizable, heartbeat);
+        LeaderMethods.SyncReply reply = callLeader(LeaderMethods.SYNC, request);
+        synchronized (this) {
+            catalog = reply.update().applyTo(catalog, requested);
+            silentNodes = reply.silentNodes();
+            isSynchronized = isSynchronized || linearizable;
+            return catalog;
+        }
+    }
+
+    /** Includes the registered addresses, so that a replaced coordinator is found without a configuration change. */
+    private List<String> listCoordinatorAddresses() {
+        Stream<String> registered = catalog.members().values().stream()
+                .map(Member::descriptor)
+                .filter(descriptor -> descriptor.role() == NodeRole.COORDINATOR)
+                .map(NodeDescriptor::address);
+        return Stream.concat(configuredAddresses.stream(), registered)
+                .distinct()
+                .toList();
+    }
+}

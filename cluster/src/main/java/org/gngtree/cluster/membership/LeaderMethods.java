@@ -1,0 +1,39 @@
+package org.gngtree.cluster.membership;
+
+import java.time.Duration;
+import java.util.Set;
+import org.gngtree.api.ClusterStatus;
+import org.gngtree.cluster.catalog.CatalogUpdate;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that the leader serves. Any other coordinator refuses them as unavailable. */
+public final class LeaderMethods {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    public static final RpcMethod<SyncRequest, SyncReply> SYNC =
+            RpcMethod.define("leader.sync", RpcMethod.Purpose.CONTROL, TIMEOUT, SyncRequest.class, SyncReply.class);
+    public static final RpcMethod<SubmitRequest, CommandResult> SUBMIT = RpcMethod.define(
+            "leader.submit", RpcMethod.Purpose.CONTROL, TIMEOUT, SubmitRequest.class, CommandResult.class);
+    public static final RpcMethod<Boolean, ClusterStatus> GET_STATUS =
+            RpcMethod.define("leader.status", RpcMethod.Purpose.CONTROL, TIMEOUT, Boolean.class, ClusterStatus.class);
+    public static final RpcMethod<String, Boolean> REMOVE_NODE =
+            RpcMethod.define("leader.remove-node", RpcMethod.Purpose.CONTROL, TIMEOUT, String.class, Boolean.class);
+
+    private LeaderMethods() {}
+
+    /** Asks for the changes after a revision. With {@code linearizable}, they include every earlier commit. */
+    public record SyncRequest(
+            long revision,
+            long historyHash,
+            boolean linearizable,
+            @Nullable Heartbeat heartbeat) {}
+
+    /** The changes, and the nodes from which the leader has no recent heartbeat. */
+    public record SyncReply(CatalogUpdate update, Set<String> silentNodes) {}
+
+    /** Asks the leader to commit a command. */
+    public record SubmitRequest(Command command) {}
+}

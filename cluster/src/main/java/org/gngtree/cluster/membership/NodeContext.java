@@ -1,0 +1,44 @@
+package org.gngtree.cluster.membership;
+
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+
+/** The services that all components of a node share. */
+public record NodeContext(
+        NodeDescriptor self,
+        ClusterSettings settings,
+        Scheduler scheduler,
+        Tasks tasks,
+        Rpc rpc,
+        CatalogClient catalogClient,
+        Peers peers) {
+
+    public static NodeContext create(NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime) {
+        Scheduler scheduler = runtime.scheduler();
+        Tasks tasks = new Tasks(scheduler);
+        Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks);
+        CatalogClient catalogClient = new CatalogClient(settings.coordinatorAddresses(), scheduler, rpc);
+        return new NodeContext(
+                self, settings, scheduler, tasks, rpc, catalogClient, new Peers(scheduler, rpc, catalogClient));
+    }
+
+    public String getName() {
+        return self.name();
+    }
+
+    /** Returns this node's replica of the catalog. */
+    public Catalog getCatalog() {
+        return catalogClient.getCatalog();
+    }
+
+    /** Returns how many memory-intensive tasks run at once: one more than the cores, to overlap them with transfers. */
+    public int getTaskSlotCount() {
+        long affordableCount = settings.memoryBytes() / 8 / settings.maxSubtreeBytes();
+        return Math.clamp(affordableCount, 1, scheduler.getCoreCount() + 1);
+    }
+}

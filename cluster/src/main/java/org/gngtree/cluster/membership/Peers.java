@@ -1,0 +1,79 @@
+package org.gngtree.cluster.membership;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Scheduler;
+
+/** Calls other nodes by name, and tracks which of them are probably down. Suspicion affects speed, never results. */
+public final class Peers {
+    /** Longer than the leader needs to notice and report a silent node. */
+    private static final Duration SUSPICION_DURATION = Duration.ofSeconds(7);
+
+    private final Scheduler scheduler;
+    private final Rpc rpc;
+    private final CatalogClient catalogClient;
+    private final Map<String, Long> failureNanoTimes = new ConcurrentHashMap<>();
+
+    public Peers(Scheduler scheduler, Rpc rpc, CatalogClient catalogClient) {
+        this.scheduler = scheduler;
+        this.rpc = rpc;
+        this.catalogClient = catalogClient;
+    }
+
+    /** Calls {@code method} on {@code node}. */
+    public <Q, R> R callNode(String node, RpcMethod<Q, R> method, Q request) {
+        Member member = catalogClient.getCatalog().members().get(node);
+        if (member == null) {
+            member = catalogClient.readLatest().members().get(node);
+        }
+        if (member == null) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "node '" + node + "' was removed");
+        }
+        try {
+            R reply = rpc.callAddress(member.descriptor().address(), method, request);
+            failureNanoTimes.remove(node);
+            return reply;
+        } catch (ApiException error) {
+            if (Rpc.isUnreachable(error)) {
+                failureNanoTimes.put(node, scheduler.getNanoTime());
+                throw new ApiException(error.getCode(), node + " at " + error.getMessage(), error.getCause());
+            }
+            throw error;
+        }
+    }
+
+    /** Returns whether the leader has not heard from {@code node}, or a recent call could not reach it. */
+    public boolean isSuspected(String node) {
+        Long failureNanoTime = failureNanoTimes.get(node);
+        return catalogClient.isSilent(node)
+                || (failureNanoTime != null
+                        && scheduler.getNanoTime() - failureNanoTime < SUSPICION_DURATION.toNanos());
+    }
+
+    /** Moves the suspected nodes to the end and keeps the order otherwise. */
+    public List<String> orderByHealth(List<String> nodes) {
+        List<String> ordered = new ArrayList<>(nodes.size());
+        int healthyCount = 0;
+        for (String node : nodes) {
+            ordered.add(isSuspected(node) ? ordered.size() : healthyCount++, node);
+        }
+        return ordered;
+    }
+
+    /** Returns the workers that accept data and are not suspected, in name order. */
+    public List<String> listAvailableWorkers() {
+        return catalogClient.getCatalog().members().values().stream()
+                .filter(Member::acceptsData)
+                .map(member -> member.descriptor().name())
+                .filter(name -> !isSuspected(name))
+                .toList();
+    }
+}

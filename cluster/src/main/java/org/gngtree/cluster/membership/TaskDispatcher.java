@@ -1,0 +1,242 @@
+package org.gngtree.cluster.membership;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.runtime.Mailbox;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs idempotent tasks that any worker can execute, with retries and speculation.
+ *
+ * <p>Task {@code i} is queued on the i-th available worker, round-robin, so a repeated dispatch finds the results that
+ * the workers remember. The tasks of an unavailable worker go to the others. Once nothing is queued, a straggling task
+ * gets a duplicate, and the first result wins.
+ *
+ * @param <R> the result type
+ */
+public final class TaskDispatcher<R> {
+    private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofMinutes(3));
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration WORKER_BACKOFF = Duration.ofSeconds(2);
+    private static final int MAX_FAILURE_COUNT = 5;
+    private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
+
+    private final NodeContext node;
+    private final boolean allowsStealing;
+    private final BiFunction<String, Integer, R> call;
+    private final BiConsumer<Integer, R> sink;
+    private final Mailbox mailbox;
+    private final Map<String, WorkerState> workers = new TreeMap<>();
+    private final Deque<Task> orphanedTasks = new ArrayDeque<>();
+    private final Set<Task> runningTasks = new LinkedHashSet<>();
+    private final List<Long> finishedNanos = new ArrayList<>();
+    private List<String> availableWorkers = List.of();
+    private int queuedCount;
+    private int unfinishedCount;
+
+    /**
+     * Creates a dispatcher for one use.
+     *
+     * @param allowsStealing whether an idle worker takes queued tasks from a busy one, which trades balance for speed
+     * @param call runs a task on a worker
+     * @param sink receives one result per task on the thread that calls {@link #runTasks}
+     */
+    public TaskDispatcher(
+            NodeContext node,
+            boolean allowsStealing,
+            BiFunction<String, Integer, R> call,
+            BiConsumer<Integer, R> sink) {
+        this.node = node;
+        this.allowsStealing = allowsStealing;
+        this.call = call;
+        this.sink = sink;
+        this.mailbox = new Mailbox(node.scheduler());
+    }
+
+    /** Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws. */
+    public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
+        if (taskIndexes.isEmpty()) {
+            return;
+        }
+        refreshWorkers();
+        for (int index : taskIndexes) {
+            getWorker(availableWorkers.get(index % availableWorkers.size()))
+                    .queue
+                    .add(new Task(index));
+        }
+        queuedCount = taskIndexes.size();
+        unfinishedCount = taskIndexes.size();
+        fillAllSlots();
+        mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
+            checkActive.run();
+            refreshWorkers();
+            fillAllSlots();
+            speculateOnStragglers();
+        });
+    }
+
+    private WorkerState getWorker(String name) {
+        return workers.computeIfAbsent(name, key -> {
+            Member member = node.getCatalog().members().get(name);
+            return new WorkerState(name, member == null ? 1 : member.taskSlotCount());
+        });
+    }
+
+    private void refreshWorkers() {
+        availableWorkers = node.peers().listAvailableWorkers();
+        if (availableWorkers.isEmpty()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+        }
+        workers.values().forEach(worker -> worker.isAvailable = false);
+        availableWorkers.forEach(name -> getWorker(name).isAvailable = true);
+        workers.values().stream().filter(worker -> !worker.isAvailable).forEach(this::orphanQueue);
+    }
+
+    private void orphanQueue(WorkerState worker) {
+        orphanedTasks.addAll(worker.queue);
+        worker.queue.clear();
+    }
+
+    /** Fills one slot per worker and pass, so that no worker takes a task that an idle one could start. */
+    private void fillAllSlots() {
+        for (boolean hasStarted = true; hasStarted && queuedCount > 0; ) {
+            hasStarted = false;
+            for (WorkerState worker : workers.values()) {
+                hasStarted |= fillSlot(worker);
+            }
+        }
+    }
+
+    private boolean fillSlot(WorkerState worker) {
+        if (queuedCount == 0 || !hasFreeSlot(worker)) {
+            return false;
+        }
+        Task task = worker.queue.isEmpty() ? pollOrphan(worker) : worker.queue.poll();
+        if (task == null && allowsStealing) {
+            task = Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size()))
+                    .queue
+                    .pollLast();
+        }
+        if (task == null) {
+            return false;
+        }
+        queuedCount--;
+        startAttempt(worker, task);
+        return true;
+    }
+
+    private @Nullable Task pollOrphan(WorkerState worker) {
+        for (Iterator<Task> iterator = orphanedTasks.iterator(); iterator.hasNext(); ) {
+            Task task = iterator.next();
+            if (!task.triedWorkers.contains(worker.name) || task.triedWorkers.containsAll(availableWorkers)) {
+                iterator.remove();
+                return task;
+            }
+        }
+        return null;
+    }
+
+    private boolean hasFreeSlot(WorkerState worker) {
+        return worker.isAvailable
+                && worker.runningCount < worker.slotCount
+                && (worker.failureNanoTime == null || node.tasks().hasElapsed(worker.failureNanoTime, WORKER_BACKOFF));
+    }
+
+    private void speculateOnStragglers() {
+        Duration delay =
+                Duration.ofNanos(SPECULATION.getDelayNanos(finishedNanos, Math.min(workers.size(), unfinishedCount)));
+        for (Task task : List.copyOf(runningTasks)) {
+            if (task.runningCount < MAX_CONCURRENT_ATTEMPT_COUNT
+                    && node.tasks().hasElapsed(task.startNanoTime, delay)) {
+                workers.values().stream()
+                        .filter(worker -> hasFreeSlot(worker) && !task.triedWorkers.contains(worker.name))
+                        .min(Comparator.comparingInt(worker -> worker.runningCount))
+                        .ifPresent(worker -> startAttempt(worker, task));
+                // The worker of a straggler would delay its queued tasks as well.
+                task.triedWorkers.forEach(name -> {
+                    if (!allowsStealing && getWorker(name).runningCount >= getWorker(name).slotCount) {
+                        orphanQueue(getWorker(name));
+                    }
+                });
+            }
+        }
+    }
+
+    private void startAttempt(WorkerState worker, Task task) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        worker.runningCount++;
+        task.runningCount++;
+        task.startNanoTime = startNanoTime;
+        task.triedWorkers.add(worker.name);
+        runningTasks.add(task);
+        mailbox.startCall(
+                () -> call.apply(worker.name, task.index),
+                result -> {
+                    worker.runningCount--;
+                    if (runningTasks.remove(task)) {
+                        finishedNanos.add(node.scheduler().getNanoTime() - startNanoTime);
+                        unfinishedCount--;
+                        sink.accept(task.index, result);
+                    }
+                    fillSlot(worker);
+                },
+                error -> handleFailure(worker, task, error));
+    }
+
+    private void handleFailure(WorkerState worker, Task task, ApiException error) {
+        worker.runningCount--;
+        worker.failureNanoTime = node.scheduler().getNanoTime();
+        orphanQueue(worker);
+        task.failureCount++;
+        if (--task.runningCount == 0 && runningTasks.remove(task)) {
+            if (task.failureCount >= Math.min(MAX_FAILURE_COUNT, workers.size())) {
+                throw error;
+            }
+            orphanedTasks.addFirst(task);
+            queuedCount++;
+        }
+    }
+
+    private static final class Task {
+        private final int index;
+        private final Set<String> triedWorkers = new TreeSet<>();
+        private long startNanoTime;
+        private int runningCount;
+        private int failureCount;
+
+        Task(int index) {
+            this.index = index;
+        }
+    }
+
+    private static final class WorkerState {
+        private final String name;
+        private final int slotCount;
+        private final Deque<Task> queue = new ArrayDeque<>();
+        private boolean isAvailable;
+        private int runningCount;
+        private @Nullable Long failureNanoTime;
+
+        WorkerState(String name, int slotCount) {
+            this.name = name;
+            this.slotCount = slotCount;
+        }
+    }
+}

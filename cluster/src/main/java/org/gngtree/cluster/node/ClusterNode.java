@@ -1,0 +1,104 @@
+package org.gngtree.cluster.node;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.cluster.build.BuildServices;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.ingest.ChunkWriter;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.QueryService;
+import org.gngtree.cluster.query.SearchService;
+import org.gngtree.cluster.query.ShardCache;
+import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.cluster.storage.ReplicaReconciler;
+import org.gngtree.cluster.verify.VersionVerifier;
+import org.jspecify.annotations.Nullable;
+
+/** One coordinator or worker. A node has no orderly shutdown: ending its process is always safe. */
+public final class ClusterNode {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ReplicaReconciler reconciler;
+    private final VersionLoader versionLoader;
+    private final BuildServices buildServices;
+    private final @Nullable Coordinator coordinator;
+    private final ClusterApi api;
+
+    /** Creates a node. {@code log} is given for a coordinator and null for a worker. */
+    public ClusterNode(
+            NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        node = NodeContext.create(self, settings, runtime);
+        store = new BlobStore(runtime.disk(), runtime.scheduler(), settings.maxSubtreeBytes());
+        BlobTransfer transfer = new BlobTransfer(node, store);
+        BlobReplicator replicator = new BlobReplicator(node, transfer);
+        ManifestCache manifests = new ManifestCache(node, store, transfer);
+        ShardCache shards = new ShardCache(node, store);
+        reconciler = new ReplicaReconciler(node, store, transfer, manifests);
+        versionLoader = new VersionLoader(node, store, manifests, shards);
+        buildServices = new BuildServices(node, store, transfer, replicator, manifests, versionLoader);
+        coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator);
+        new ChunkWriter(node, store, replicator).registerHandlers();
+        new SearchService(node, store, shards).registerHandlers();
+        api = new NodeApi(
+                node,
+                new QueryService(node, manifests),
+                new VersionVerifier(node, store, manifests),
+                versionLoader,
+                coordinator);
+    }
+
+    /** Starts the node in the background. */
+    public void start() {
+        CompletableFuture<Boolean> recovery = node.tasks().forkTask(() -> {
+            while (!Tasks.tryAction("Listing files", store::recoverFiles)) {
+                node.tasks().sleep(MAINTENANCE_INTERVAL);
+            }
+            reconciler.start();
+            node.tasks().repeatWhile("Sending a heartbeat", () -> true, Heartbeat.INTERVAL, this::sendHeartbeat);
+            node.tasks()
+                    .repeatWhile(
+                            "Loading versions", () -> true, MAINTENANCE_INTERVAL, versionLoader::preloadLatestVersions);
+            node.tasks()
+                    .repeatWhile(
+                            "Discarding workspaces",
+                            () -> true,
+                            MAINTENANCE_INTERVAL,
+                            buildServices::discardUnusedWorkspaces);
+            return true;
+        });
+        node.rpc().startListening(recovery);
+        if (coordinator != null) {
+            coordinator.start();
+        }
+    }
+
+    public ClusterApi getApi() {
+        return api;
+    }
+
+    private void sendHeartbeat() {
+        CatalogClient catalogClient = node.catalogClient();
+        catalogClient.sendHeartbeat(reconciler.getReport());
+        Member member = node.getCatalog().members().get(node.getName());
+        if (member == null
+                || !member.descriptor().equals(node.self())
+                || member.taskSlotCount() != node.getTaskSlotCount()) {
+            catalogClient.submitCommand(new MemberCommands.RegisterNode(node.self(), node.getTaskSlotCount()));
+        }
+    }
+}

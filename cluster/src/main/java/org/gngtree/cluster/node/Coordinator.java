@@ -1,0 +1,119 @@
+package org.gngtree.cluster.node;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.BuildQueue;
+import org.gngtree.cluster.build.BuildServices;
+import org.gngtree.cluster.build.ShardRebuilder;
+import org.gngtree.cluster.catalog.CatalogStateMachine;
+import org.gngtree.cluster.ingest.ImportExpiry;
+import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.RepairPlanner;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The duties of a coordinator: it applies the replicated log and, while it leads, serves and schedules the cluster. */
+final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final RpcMethod<byte[], byte[]> PEER_MESSAGE = RpcMethod.define(
+            "log.message", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(2), byte[].class, byte[].class);
+    private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+
+    private final NodeContext node;
+    private final ReplicatedLog log;
+    private final BuildServices buildServices;
+    private final BlobReplicator replicator;
+    private final CatalogStateMachine stateMachine = new CatalogStateMachine();
+    private volatile @Nullable Term term;
+
+    Coordinator(NodeContext node, ReplicatedLog log, BuildServices buildServices, BlobReplicator replicator) {
+        this.node = node;
+        this.log = log;
+        this.buildServices = buildServices;
+        this.replicator = replicator;
+        Rpc rpc = node.rpc();
+        rpc.registerHandler(
+                PEER_MESSAGE,
+                message -> log.handlePeerMessage(message)
+                        .exceptionally(error -> {
+                            throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
+                        })
+                        .join());
+        rpc.registerHandler(
+                LeaderMethods.SYNC, request -> requireTerm().leadership().handleSync(request));
+        rpc.registerHandler(
+                LeaderMethods.SUBMIT, request -> requireTerm().leadership().appendCommand(request.command()));
+        rpc.registerHandler(
+                LeaderMethods.GET_STATUS,
+                request -> requireTerm().repairPlanner().describeCluster());
+        rpc.registerHandler(
+                LeaderMethods.REMOVE_NODE, name -> requireTerm().leadership().removeNode(name));
+    }
+
+    void start() {
+        log.startMember(
+                stateMachine,
+                (address, message) ->
+                        node.tasks().forkTask(() -> node.rpc().callAddress(address, PEER_MESSAGE, message)));
+        node.tasks().repeatWhile("Watching the leadership", () -> true, LEADERSHIP_POLL_INTERVAL, this::startNewTerm);
+    }
+
+    boolean isLeader() {
+        Term current = term;
+        return current != null && current.leadership().isCurrent();
+    }
+
+    boolean isVoting() {
+        return log.isVoting();
+    }
+
+    private Term requireTerm() {
+        Term current = term;
+        if (current == null || !current.leadership().isCurrent()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " is not the leader");
+        }
+        return current;
+    }
+
+    private void startNewTerm() {
+        OptionalLong leaderTerm = log.getLeaderTerm();
+        if (leaderTerm.isEmpty() || isLeader()) {
+            return;
+        }
+        LOG.info("{} is the leader in term {}", node.getName(), leaderTerm.getAsLong());
+        Leadership leadership = new Leadership(node, log, stateMachine, leaderTerm.getAsLong());
+        RepairPlanner repairPlanner = new RepairPlanner(node, leadership, replicator);
+        term = new Term(leadership, repairPlanner);
+        Tasks tasks = node.tasks();
+        BooleanSupplier isCurrent = leadership::isCurrent;
+        tasks.repeatWhile(
+                "Detecting silent nodes", isCurrent, Heartbeat.INTERVAL.dividedBy(2), leadership::updateSilentNodes);
+        tasks.repeatWhile("Planning repairs", isCurrent, MAINTENANCE_INTERVAL, repairPlanner::planRepairs);
+        tasks.repeatWhile(
+                "Rebuilding shards",
+                isCurrent,
+                MAINTENANCE_INTERVAL,
+                new ShardRebuilder(buildServices, leadership, repairPlanner)::rebuildLostShards);
+        tasks.repeatWhile(
+                "Expiring imports",
+                isCurrent,
+                Duration.ofMinutes(1),
+                new ImportExpiry(node, leadership)::abortIdleImports);
+        node.scheduler().startThread(new BuildQueue(buildServices, leadership, repairPlanner)::runBuilds);
+    }
+
+    private record Term(Leadership leadership, RepairPlanner repairPlanner) {}
+}

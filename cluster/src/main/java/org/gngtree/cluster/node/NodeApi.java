@@ -1,0 +1,226 @@
+package org.gngtree.cluster.node;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.NodeStatus;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.VerifyReport;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.ingest.ImportService;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.QueryService;
+import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.storage.Placement;
+import org.gngtree.cluster.verify.VersionVerifier;
+import org.gngtree.core.kernel.Kernels;
+import org.jspecify.annotations.Nullable;
+
+/** Validates API requests and passes them to the components of this node. */
+final class NodeApi implements ClusterApi {
+    private static final Pattern DATASET_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+    private static final int MAX_KEY_LENGTH = 256;
+    private static final int MAX_PARTITION_COUNT = 100_000;
+    private static final int MAX_LEAF_SIZE = 65_536;
+    private static final int MAX_RETAINED_VERSION_COUNT = 1000;
+
+    private final NodeContext node;
+    private final CatalogClient catalogClient;
+    private final ImportService imports;
+    private final QueryService queries;
+    private final VersionVerifier verifier;
+    private final VersionLoader versionLoader;
+    private final @Nullable Coordinator coordinator;
+
+    NodeApi(
+            NodeContext node,
+            QueryService queries,
+            VersionVerifier verifier,
+            VersionLoader versionLoader,
+            @Nullable Coordinator coordinator) {
+        this.node = node;
+        this.catalogClient = node.catalogClient();
+        this.imports = new ImportService(node);
+        this.queries = queries;
+        this.verifier = verifier;
+        this.versionLoader = versionLoader;
+        this.coordinator = coordinator;
+    }
+
+    @Override
+    public ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey) {
+        return imports.beginImport(checkName(dataset), request, resolveKey(idempotencyKey));
+    }
+
+    @Override
+    public void uploadChunk(long importId, int chunkIndex, byte[] rows) {
+        imports.uploadChunk(importId, chunkIndex, rows);
+    }
+
+    @Override
+    public DatasetStatus commitImport(long importId, int chunkCount) {
+        return imports.commitImport(importId, chunkCount);
+    }
+
+    @Override
+    public void abortImport(long importId) {
+        catalogClient.submitCommand(new DatasetCommands.AbortImport(importId));
+    }
+
+    @Override
+    public DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey) {
+        return imports.generateDataset(checkName(dataset), request, resolveKey(idempotencyKey));
+    }
+
+    @Override
+    public List<DatasetStatus> listDatasets() {
+        Catalog catalog = catalogClient.readLatest();
+        return catalog.datasets().keySet().stream()
+                .map(catalog::describeDataset)
+                .toList();
+    }
+
+    @Override
+    public DatasetStatus getDataset(String dataset) {
+        return catalogClient.readLatest().describeDataset(dataset);
+    }
+
+    @Override
+    public void deleteDataset(String dataset) {
+        catalogClient.submitCommand(new DatasetCommands.DeleteDataset(resolveKey(null), dataset));
+        versionLoader.activateRevision(node.getCatalog().revision(), 0);
+    }
+
+    @Override
+    public DatasetStatus setRetention(String dataset, int versionCount) {
+        Arguments.checkRange("version_count", versionCount, 1, MAX_RETAINED_VERSION_COUNT);
+        catalogClient.submitCommand(new DatasetCommands.SetRetention(resolveKey(null), dataset, versionCount));
+        return node.getCatalog().describeDataset(dataset);
+    }
+
+    @Override
+    public DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
+        catalogClient.submitCommand(new DatasetCommands.RollBack(resolveKey(idempotencyKey), dataset, version));
+        Catalog catalog = node.getCatalog();
+        versionLoader.activateRevision(catalog.revision(), 0);
+        return catalog.describeDataset(dataset);
+    }
+
+    @Override
+    public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
+        int leafSize = Objects.requireNonNullElse(request.leafSize(), BuildRequest.DEFAULT_LEAF_SIZE);
+        Arguments.checkRange("leaf_size", leafSize, 1, MAX_LEAF_SIZE);
+        if (request.partitions() != null) {
+            Arguments.checkRange("partitions", request.partitions(), 1, MAX_PARTITION_COUNT);
+        }
+        long buildId = catalogClient.submitCommand(new BuildCommands.SubmitBuild(
+                resolveKey(idempotencyKey),
+                dataset,
+                Objects.requireNonNullElse(request.seed(), BuildRequest.DEFAULT_SEED),
+                leafSize,
+                Objects.requireNonNullElse(request.partitions(), 0),
+                node.scheduler().getEpochMillis()));
+        return node.getCatalog().requireBuild(buildId).toStatus();
+    }
+
+    @Override
+    public BuildStatus getBuild(long buildId) {
+        return catalogClient.readLatest().requireBuild(buildId).toStatus();
+    }
+
+    @Override
+    public List<BuildStatus> listBuilds() {
+        return catalogClient.readLatest().builds().values().stream()
+                .map(Build::toStatus)
+                .toList();
+    }
+
+    @Override
+    public BuildStatus cancelBuild(long buildId) {
+        catalogClient.submitCommand(
+                new BuildCommands.FinishBuild(buildId, BuildState.CANCELLED, new Build.Outcome(null, null, null)));
+        return node.getCatalog().requireBuild(buildId).toStatus();
+    }
+
+    @Override
+    public Answer runQuery(String dataset, QueryRequest request) {
+        return queries.runQuery(dataset, request);
+    }
+
+    @Override
+    public Answer runScan(String dataset, QueryRequest request) {
+        return queries.runScan(dataset, request);
+    }
+
+    @Override
+    public VerifyReport verifyVersion(String dataset, @Nullable Long version) {
+        return verifier.verifyVersion(dataset, version);
+    }
+
+    @Override
+    public NodeStatus getNodeStatus() {
+        return new NodeStatus(
+                node.getName(),
+                node.self().role(),
+                catalogClient.isSynchronized() && node.getCatalog().members().containsKey(node.getName()),
+                coordinator != null && coordinator.isLeader(),
+                coordinator != null && coordinator.isVoting(),
+                Kernels.getName());
+    }
+
+    @Override
+    public ClusterStatus getClusterStatus() {
+        return catalogClient.callLeader(LeaderMethods.GET_STATUS, true);
+    }
+
+    @Override
+    public void setDraining(String worker, boolean draining) {
+        int minWorkerCount =
+                Math.min(Placement.MAX_REPLICA_COUNT, node.settings().initialWorkerCount());
+        catalogClient.submitCommand(new MemberCommands.SetDraining(worker, draining, minWorkerCount));
+    }
+
+    @Override
+    public void removeNode(String name) {
+        catalogClient.readLatest().requireMember(name);
+        catalogClient.callLeader(LeaderMethods.REMOVE_NODE, name);
+    }
+
+    private static String checkName(String dataset) {
+        if (!DATASET_NAME.matcher(dataset).matches()) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', and starts with a letter or digit");
+        }
+        return dataset;
+    }
+
+    /** Returns the client's idempotency key, or a random one that makes this node's own retries safe. */
+    private String resolveKey(@Nullable String clientKey) {
+        if (clientKey == null) {
+            return Long.toHexString(node.scheduler().getRandomLong())
+                    + Long.toHexString(node.scheduler().getRandomLong());
+        }
+        Arguments.checkRange("the length of the idempotency key", clientKey.length(), 1, MAX_KEY_LENGTH);
+        return clientKey;
+    }
+}

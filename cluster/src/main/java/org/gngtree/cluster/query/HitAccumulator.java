@@ -1,0 +1,39 @@
+package org.gngtree.cluster.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+
+/** Merges partial answers as they arrive, in memory proportional to the size of the final answer. */
+final class HitAccumulator {
+    private static final int MAX_PENDING_HIT_COUNT = 2 * Query.MAX_HIT_COUNT;
+
+    private final Query query;
+    private final List<Hits> parts = new ArrayList<>();
+    private long pendingHitCount;
+
+    HitAccumulator(Query query) {
+        this.query = query;
+    }
+
+    synchronized void addHits(Hits hits) {
+        parts.add(hits);
+        pendingHitCount += hits.ids().length;
+        if (pendingHitCount > MAX_PENDING_HIT_COUNT) {
+            mergeParts();
+        }
+    }
+
+    synchronized Hits getHits() {
+        mergeParts();
+        return parts.getFirst();
+    }
+
+    private void mergeParts() {
+        Hits merged = Hits.merge(query, parts);
+        parts.clear();
+        parts.add(merged);
+        pendingHitCount = merged.ids().length;
+    }
+}

@@ -1,0 +1,70 @@
+package org.gngtree.cluster.query;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.core.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** Validates a {@link QueryRequest} and converts it to a {@link Query}. */
+final class QueryParser {
+    private QueryParser() {}
+
+    /** Returns the query. Without a limit, a range query asks for one hit more than an answer may hold. */
+    static Query parseQuery(QueryRequest request) {
+        String type = Arguments.checkPresent("type", request.type());
+        if (request.version() != null && request.minVersion() != null) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "give either 'version' or 'min_version', not both");
+        }
+        long afterId = Objects.requireNonNullElse(request.afterId(), -1L);
+        int limit = Objects.requireNonNullElse(request.limit(), Query.MAX_HIT_COUNT + 1);
+        if (request.limit() != null) {
+            Arguments.checkRange("limit", limit, 1, Query.MAX_HIT_COUNT);
+        }
+        return Arguments.translateErrors(() -> switch (type) {
+            case "knn" -> {
+                rejectFields(
+                        type,
+                        "radius, lower, upper, after_id or limit",
+                        request.radius(),
+                        request.lower(),
+                        request.upper(),
+                        request.afterId(),
+                        request.limit());
+                yield new Query.Knn(toFloats("vector", request.vector()), Arguments.checkPresent("k", request.k()));
+            }
+            case "radius" -> {
+                rejectFields(type, "k, lower or upper", request.k(), request.lower(), request.upper());
+                yield new Query.Radius(
+                        toFloats("vector", request.vector()),
+                        Arguments.checkPresent("radius", request.radius()),
+                        afterId,
+                        limit);
+            }
+            case "box" -> {
+                rejectFields(type, "vector, k or radius", request.vector(), request.k(), request.radius());
+                yield new Query.Box(
+                        toFloats("lower", request.lower()), toFloats("upper", request.upper()), afterId, limit);
+            }
+            default -> throw new IllegalArgumentException("type must be knn, radius or box, got '" + type + "'");
+        });
+    }
+
+    private static void rejectFields(String type, String names, @Nullable Object... values) {
+        if (Arrays.stream(values).anyMatch(Objects::nonNull)) {
+            throw new IllegalArgumentException("a " + type + " query takes no " + names);
+        }
+    }
+
+    private static float[] toFloats(String name, double @Nullable [] coordinates) {
+        double[] values = Arguments.checkPresent(name, coordinates);
+        float[] floats = new float[values.length];
+        for (int index = 0; index < values.length; index++) {
+            floats[index] = (float) values[index];
+        }
+        return floats;
+    }
+}

@@ -1,0 +1,125 @@
+package org.gngtree.cluster.query;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.ManifestCache;
+
+/** The two steps that bring a version into service on all reachable nodes: loading its files, and switching to it. */
+public final class VersionLoader {
+    private static final RpcMethod<LoadRequest, LoadReply> LOAD = RpcMethod.define(
+            "version.load", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, LoadRequest.class, LoadReply.class);
+    private static final RpcMethod<ActivateRequest, ActivateReply> ACTIVATE = RpcMethod.define(
+            "version.activate",
+            RpcMethod.Purpose.CONTROL,
+            Duration.ofSeconds(15),
+            ActivateRequest.class,
+            ActivateReply.class);
+    private static final HedgePolicy STRAGGLER_POLICY =
+            new HedgePolicy(Duration.ofSeconds(15), 4, Duration.ofMinutes(5));
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ManifestCache manifests;
+    private final ShardCache shards;
+
+    public VersionLoader(NodeContext node, BlobStore store, ManifestCache manifests, ShardCache shards) {
+        this.node = node;
+        this.store = store;
+        this.manifests = manifests;
+        this.shards = shards;
+        node.rpc().registerHandler(LOAD, this::loadLocalFiles);
+        node.rpc().registerHandler(ACTIVATE, request -> {
+            SortedMap<String, Long> networkBytes = node.rpc().getTrafficMeter().getBytes(request.buildId());
+            node.catalogClient().awaitRevision(request.revision());
+            return new ActivateReply(networkBytes);
+        });
+    }
+
+    /** Loads the manifest on all nodes and each shard on its replicas. Returns the files that each node confirms. */
+    public Map<String, Set<String>> loadVersion(Blob manifest, List<Blob> shardBlobs) {
+        Map<String, List<Blob>> shardsByNode = new HashMap<>();
+        for (Blob shard : shardBlobs) {
+            shard.replicas()
+                    .forEach(worker -> shardsByNode
+                            .computeIfAbsent(worker, key -> new ArrayList<>())
+                            .add(shard));
+        }
+        Map<String, Set<String>> confirmedNames = new TreeMap<>();
+        callReachableNodes(LOAD, name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of())))
+                .forEach((name, reply) -> confirmedNames.put(name, reply.names()));
+        return confirmedNames;
+    }
+
+    /** Waits until the reachable nodes know {@code revision}. Returns the bytes they counted for {@code buildId}. */
+    public SortedMap<String, Long> activateRevision(long revision, long buildId) {
+        SortedMap<String, Long> networkBytes = new TreeMap<>();
+        for (ActivateReply reply : callReachableNodes(ACTIVATE, name -> new ActivateRequest(revision, buildId))
+                .values()) {
+            reply.networkBytes().forEach((purpose, byteCount) -> networkBytes.merge(purpose, byteCount, Long::sum));
+        }
+        return networkBytes;
+    }
+
+    /** Opens the files of the latest versions in advance, for example after a restart. */
+    public void preloadLatestVersions() {
+        shards.maintainShards();
+        Catalog catalog = node.getCatalog();
+        for (Dataset dataset : catalog.datasets().values()) {
+            dataset.findLatestVersion()
+                    .ifPresent(version -> Tasks.tryAction(
+                            "Loading a manifest", () -> manifests.getManifest(catalog, version.buildId())));
+        }
+    }
+
+    private <Q, R> SortedMap<String, R> callReachableNodes(
+            RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
+        List<String> names = node.getCatalog().members().keySet().stream()
+                .filter(name -> !node.catalogClient().isSilent(name))
+                .toList();
+        return Scatter.callEach(
+                node.scheduler(),
+                STRAGGLER_POLICY,
+                names,
+                name -> node.peers().callNode(name, method, requestFunction.apply(name)));
+    }
+
+    private LoadReply loadLocalFiles(LoadRequest request) {
+        Set<String> names = new TreeSet<>();
+        Blob manifest = request.manifest();
+        if (Tasks.tryAction("Loading " + manifest.name(), () -> manifests.loadManifest(manifest))
+                && store.hasBlob(manifest)) {
+            names.add(manifest.name());
+        }
+        for (Blob shard : request.shards()) {
+            if (store.hasBlob(shard) && shards.loadShard(shard.name())) {
+                names.add(shard.name());
+            }
+        }
+        return new LoadReply(names);
+    }
+
+    private record LoadRequest(Blob manifest, List<Blob> shards) {}
+
+    private record LoadReply(Set<String> names) {}
+
+    private record ActivateRequest(long revision, long buildId) {}
+
+    private record ActivateReply(SortedMap<String, Long> networkBytes) {}
+}

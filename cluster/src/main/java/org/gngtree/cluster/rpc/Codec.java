@@ -1,0 +1,39 @@
+package org.gngtree.cluster.rpc;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.function.Function;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Converts messages to and from bytes. Every message ends in one zero byte, which an error reply replaces; a bulk
+ * message reserves that byte in advance and is therefore never copied.
+ */
+public record Codec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
+    public static final CBORMapper CBOR = new CBORMapper();
+
+    /** The codec of buffers from {@link #allocateBulk}. */
+    public static final Codec<ByteBuffer> BULK = new Codec<>(ByteBuffer::array, Codec::wrapBulk);
+
+    /** Returns the CBOR codec of {@code type}. */
+    public static <T> Codec<T> createCbor(Class<T> type) {
+        return new Codec<>(
+                message -> {
+                    ByteArrayOutputStream output = new ByteArrayOutputStream();
+                    CBOR.writeValue(output, message);
+                    output.write(0);
+                    return output.toByteArray();
+                },
+                bytes -> CBOR.readValue(bytes, 0, bytes.length - 1, type));
+    }
+
+    /** Allocates a little-endian bulk message of {@code size} bytes. */
+    public static ByteBuffer allocateBulk(int size) {
+        return wrapBulk(new byte[size + 1]);
+    }
+
+    private static ByteBuffer wrapBulk(byte[] bytes) {
+        return ByteBuffer.wrap(bytes, 0, bytes.length - 1).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

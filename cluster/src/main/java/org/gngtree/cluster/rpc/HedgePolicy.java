@@ -1,0 +1,27 @@
+package org.gngtree.cluster.rpc;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Decides when a call counts as a straggler: after {@code medianFactor} times the median duration of its siblings,
+ * within the given bounds, or after {@code maxDelay} while fewer than half of the siblings have finished.
+ */
+public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDelay) {
+    /** For build steps. A duplicate repeats the work on whole partitions, so it must be rare. */
+    public static final HedgePolicy BUILD = new HedgePolicy(Duration.ofSeconds(4), 4, Duration.ofMinutes(2));
+
+    /** Returns the delay in nanoseconds, given the durations of the finished ones among {@code callCount} calls. */
+    public long getDelayNanos(List<Long> finishedNanos, int callCount) {
+        if (finishedNanos.isEmpty() || finishedNanos.size() < callCount / 2) {
+            return maxDelay.toNanos();
+        }
+        long median = finishedNanos.stream().sorted().toList().get(finishedNanos.size() / 2);
+        return Math.clamp((long) (median * medianFactor), minDelay.toNanos(), maxDelay.toNanos());
+    }
+
+    /** Returns how often running calls are compared with the delay. */
+    public Duration getCheckInterval() {
+        return minDelay.dividedBy(4);
+    }
+}

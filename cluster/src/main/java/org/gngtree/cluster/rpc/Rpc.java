@@ -1,0 +1,101 @@
+package org.gngtree.cluster.rpc;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.runtime.Transport;
+
+/** Typed, blocking calls over a {@link Transport}. Every handler runs on its own thread. */
+public final class Rpc {
+    private static final Codec<ErrorReply> ERROR_CODEC = Codec.createCbor(ErrorReply.class);
+    private static final byte ERROR_MARKER = 1;
+
+    private final String localAddress;
+    private final Transport transport;
+    private final Tasks tasks;
+    private final TrafficMeter trafficMeter = new TrafficMeter();
+    private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
+
+    public Rpc(String localAddress, Transport transport, Tasks tasks) {
+        this.localAddress = localAddress;
+        this.transport = transport;
+        this.tasks = tasks;
+    }
+
+    public TrafficMeter getTrafficMeter() {
+        return trafficMeter;
+    }
+
+    public <Q, R> void registerHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
+        Function<byte[], byte[]> chain = method.requestCodec()
+                .decoder()
+                .andThen(handler)
+                .andThen(method.replyCodec().encoder());
+        handlers.put(method.name(), chain::apply);
+    }
+
+    /** Accepts requests, and serves them once {@code readiness} has completed. */
+    public void startListening(CompletableFuture<?> readiness) {
+        transport.startListening((method, request) -> tasks.forkTask(() -> {
+                    readiness.join();
+                    return dispatchRequest(method, request);
+                })
+                .exceptionally(Rpc::encodeError));
+    }
+
+    /** Calls {@code method} at {@code address}, and throws {@link ApiException} for a local or remote failure. */
+    public <Q, R> R callAddress(String address, RpcMethod<Q, R> method, Q request) {
+        byte[] requestBytes = method.requestCodec().encoder().apply(request);
+        CompletableFuture<byte[]> future =
+                transport.sendRequest(address, method.purpose().lane, method.name(), requestBytes);
+        if (!tasks.awaitDone(future, method.timeout())) {
+            future.completeExceptionally(
+                    new IOException("no reply within " + method.timeout().toSeconds() + " s"));
+        }
+        byte[] reply;
+        try {
+            reply = future.join();
+        } catch (CompletionException error) {
+            Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+            throw new ApiException(ErrorCode.UNAVAILABLE, address + " is unreachable: " + cause.getMessage(), cause);
+        }
+        if (request instanceof TrafficMeter.Metered metered && !address.equals(localAddress)) {
+            trafficMeter.addBytes(metered.getOwnerId(), method.purpose(), (long) requestBytes.length + reply.length);
+        }
+        if (reply[reply.length - 1] == ERROR_MARKER) {
+            ErrorReply error = ERROR_CODEC.decoder().apply(reply);
+            throw new ApiException(error.code(), error.message());
+        }
+        return method.replyCodec().decoder().apply(reply);
+    }
+
+    /** Returns whether a call failed because the peer did not reply, as opposed to replying with an error. */
+    public static boolean isUnreachable(ApiException error) {
+        return error.getCause() instanceof IOException;
+    }
+
+    private byte[] dispatchRequest(String method, byte[] request) {
+        UnaryOperator<byte[]> handler = handlers.get(method);
+        if (handler == null) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, localAddress + " does not serve method " + method);
+        }
+        return handler.apply(request);
+    }
+
+    private static byte[] encodeError(Throwable cause) {
+        ApiException error = Tasks.toApiException(cause);
+        byte[] reply = ERROR_CODEC.encoder().apply(new ErrorReply(error.getCode(), String.valueOf(error.getMessage())));
+        reply[reply.length - 1] = ERROR_MARKER;
+        return reply;
+    }
+
+    private record ErrorReply(ErrorCode code, String message) {}
+}

@@ -1,0 +1,241 @@
+package org.gngtree.cluster.rpc;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Mailbox;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an operation on replicated items with one call per node, failover and hedging.
+ *
+ * <p>The items are grouped by their first replica. When the call of a group fails or is slow, substitute groups on the
+ * next replicas race against it, and the group is covered either by its own reply or by the replies of all its
+ * substitutes. The delivered replies therefore cover every item exactly once, even if each one aggregates many items.
+ *
+ * @param <I> the item type
+ * @param <R> the reply type
+ */
+public final class Scatter<I, R> {
+    private final Scheduler scheduler;
+    private final HedgePolicy hedgePolicy;
+    private final Function<I, List<String>> replicaFunction;
+    private final BiFunction<String, List<I>, R> call;
+
+    /**
+     * Creates a scatter.
+     *
+     * @param replicaFunction returns the nodes that can serve an item, in order of preference
+     * @param call serves a list of items on a node
+     */
+    public Scatter(
+            Scheduler scheduler,
+            HedgePolicy hedgePolicy,
+            Function<I, List<String>> replicaFunction,
+            BiFunction<String, List<I>, R> call) {
+        this.scheduler = scheduler;
+        this.hedgePolicy = hedgePolicy;
+        this.replicaFunction = replicaFunction;
+        this.call = call;
+    }
+
+    /** Passes each reply to {@code sink} on the calling thread. Throws if no replica can serve some item. */
+    public void streamReplies(List<I> items, Consumer<R> sink) {
+        new Execution(sink).run(items);
+    }
+
+    /** Returns the replies in no particular order. */
+    public List<R> collectReplies(List<I> items) {
+        List<R> replies = new ArrayList<>();
+        streamReplies(items, replies::add);
+        return replies;
+    }
+
+    /** Calls all {@code nodes} at once, and returns the replies of those that neither fail nor straggle. */
+    public static <R> SortedMap<String, R> callEach(
+            Scheduler scheduler, HedgePolicy hedgePolicy, Collection<String> nodes, Function<String, R> call) {
+        SortedMap<String, R> replies = new TreeMap<>();
+        List<Long> finishedNanos = new ArrayList<>();
+        AtomicInteger pendingCount = new AtomicInteger(nodes.size());
+        long startNanoTime = scheduler.getNanoTime();
+        Mailbox mailbox = new Mailbox(scheduler);
+        for (String node : nodes) {
+            Consumer<R> onSuccess = reply -> {
+                replies.put(node, reply);
+                finishedNanos.add(scheduler.getNanoTime() - startNanoTime);
+                pendingCount.decrementAndGet();
+            };
+            mailbox.startCall(() -> call.apply(node), onSuccess, error -> pendingCount.decrementAndGet());
+        }
+        mailbox.runUntil(() -> pendingCount.get() == 0, hedgePolicy.getCheckInterval(), () -> {
+            if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(finishedNanos, nodes.size())) {
+                pendingCount.set(0);
+            }
+        });
+        return replies;
+    }
+
+    private final class Group {
+        private final String node;
+        private final List<I> items;
+        private final Set<String> excludedNodes;
+        private final @Nullable Group parent;
+        private final long startNanoTime = scheduler.getNanoTime();
+        private final List<R> substituteReplies = new ArrayList<>();
+        private int pendingSubstituteCount;
+        private boolean isSubstituted;
+        private boolean hasFailedSubstitute;
+        private boolean isCovered;
+        private @Nullable ApiException callError;
+
+        Group(String node, List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
+            this.node = node;
+            this.items = items;
+            this.excludedNodes = excludedNodes;
+            this.parent = parent;
+        }
+
+        boolean isNeeded() {
+            return !isCovered && (parent == null || parent.isNeeded());
+        }
+    }
+
+    private final class Execution {
+        private final Mailbox mailbox = new Mailbox(scheduler);
+        private final Consumer<R> sink;
+        private final List<Group> groups = new ArrayList<>();
+        private final List<Long> finishedNanos = new ArrayList<>();
+        private int topGroupCount;
+        private int coveredCount;
+
+        Execution(Consumer<R> sink) {
+            this.sink = sink;
+        }
+
+        void run(List<I> items) {
+            if (items.isEmpty()) {
+                return;
+            }
+            topGroupCount = startGroups(items, Set.of(), null);
+            if (topGroupCount == 0) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "a required file has no replica on any worker");
+            }
+            mailbox.runUntil(() -> coveredCount == topGroupCount, hedgePolicy.getCheckInterval(), this::hedgeGroups);
+        }
+
+        /** Starts one group per preferred node and returns their count, or 0 if an item has no replica left. */
+        private int startGroups(List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
+            Map<String, List<I>> itemsByNode = new LinkedHashMap<>();
+            for (I item : items) {
+                Optional<String> node = replicaFunction.apply(item).stream()
+                        .filter(replica -> !excludedNodes.contains(replica))
+                        .findFirst();
+                if (node.isEmpty()) {
+                    return 0;
+                }
+                itemsByNode
+                        .computeIfAbsent(node.get(), key -> new ArrayList<>())
+                        .add(item);
+            }
+            itemsByNode.forEach((node, nodeItems) -> startGroup(new Group(node, nodeItems, excludedNodes, parent)));
+            return itemsByNode.size();
+        }
+
+        private void startGroup(Group group) {
+            groups.add(group);
+            mailbox.startCall(
+                    () -> call.apply(group.node, group.items),
+                    reply -> {
+                        finishedNanos.add(scheduler.getNanoTime() - group.startNanoTime);
+                        coverGroup(group, List.of(reply));
+                    },
+                    error -> handleFailure(group, error));
+        }
+
+        private void coverGroup(Group group, List<R> replies) {
+            if (!group.isNeeded()) {
+                return;
+            }
+            group.isCovered = true;
+            Group parent = group.parent;
+            if (parent == null) {
+                coveredCount++;
+                replies.forEach(sink);
+            } else {
+                parent.substituteReplies.addAll(replies);
+                if (--parent.pendingSubstituteCount == 0) {
+                    coverGroup(parent, parent.substituteReplies);
+                }
+            }
+            group.substituteReplies.clear();
+        }
+
+        private void handleFailure(Group group, ApiException error) {
+            if (!group.isNeeded()) {
+                return;
+            }
+            group.callError = error;
+            if (!group.isSubstituted && group.items.size() > 1 && !Rpc.isUnreachable(error)) {
+                bisectGroup(group);
+            } else if (!group.isSubstituted) {
+                substituteGroup(group);
+            }
+            propagateFailure(group);
+        }
+
+        /** Retries both halves on the same node, since its error may concern a single item, such as a corrupt file. */
+        private void bisectGroup(Group group) {
+            int middle = group.items.size() / 2;
+            group.isSubstituted = true;
+            group.pendingSubstituteCount = 2;
+            startGroup(new Group(group.node, group.items.subList(0, middle), group.excludedNodes, group));
+            startGroup(
+                    new Group(group.node, group.items.subList(middle, group.items.size()), group.excludedNodes, group));
+        }
+
+        private void substituteGroup(Group group) {
+            Set<String> excludedNodes = new HashSet<>(group.excludedNodes);
+            excludedNodes.add(group.node);
+            group.isSubstituted = true;
+            group.pendingSubstituteCount = startGroups(group.items, excludedNodes, group);
+            group.hasFailedSubstitute = group.pendingSubstituteCount == 0;
+        }
+
+        private void propagateFailure(Group group) {
+            ApiException error = group.callError;
+            if (error == null || !group.hasFailedSubstitute) {
+                return;
+            }
+            if (group.parent == null) {
+                throw new ApiException(error.getCode(), String.valueOf(error.getMessage()));
+            }
+            group.parent.hasFailedSubstitute = true;
+            propagateFailure(group.parent);
+        }
+
+        private void hedgeGroups() {
+            long latestStartNanoTime =
+                    scheduler.getNanoTime() - hedgePolicy.getDelayNanos(finishedNanos, topGroupCount);
+            groups.removeIf(group -> group.isSubstituted || !group.isNeeded());
+            for (Group group : List.copyOf(groups)) {
+                if (group.startNanoTime - latestStartNanoTime < 0) {
+                    substituteGroup(group);
+                }
+            }
+        }
+    }
+}

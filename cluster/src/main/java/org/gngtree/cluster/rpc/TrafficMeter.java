@@ -1,0 +1,36 @@
+package org.gngtree.cluster.rpc;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Counts the request and reply bytes of the calls that this node makes to other nodes, per build and purpose. */
+public final class TrafficMeter {
+    private final Map<Long, SortedMap<String, Long>> bytesByOwner = new HashMap<>();
+
+    /** Returns the bytes counted for build {@code ownerId}, by purpose. */
+    public synchronized SortedMap<String, Long> getBytes(long ownerId) {
+        return new TreeMap<>(bytesByOwner.getOrDefault(ownerId, Collections.emptySortedMap()));
+    }
+
+    public synchronized void retainOwners(Predicate<Long> isActive) {
+        bytesByOwner.keySet().removeIf(isActive.negate());
+    }
+
+    synchronized void addBytes(long ownerId, RpcMethod.Purpose purpose, long byteCount) {
+        bytesByOwner
+                .computeIfAbsent(ownerId, id -> new TreeMap<>())
+                .merge(purpose.name().toLowerCase(Locale.ROOT), byteCount, Long::sum);
+    }
+
+    /** A request that is made on behalf of a build or an import. */
+    public interface Metered {
+        @JsonIgnore
+        long getOwnerId();
+    }
+}

@@ -1,0 +1,145 @@
+package org.gngtree.cluster.storage;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.runtime.Mailbox;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a new blob to its full replica count. A target that fails or straggles is replaced by another worker. */
+public final class BlobReplicator {
+    private static final HedgePolicy STRAGGLER_POLICY =
+            new HedgePolicy(Duration.ofSeconds(5), 3, Duration.ofSeconds(60));
+
+    private final NodeContext node;
+    private final BlobTransfer transfer;
+    private final AtomicInteger sequenceNumber = new AtomicInteger();
+    private volatile @Nullable CachedPlacement cachedPlacement;
+
+    public BlobReplicator(NodeContext node, BlobTransfer transfer) {
+        this.node = node;
+        this.transfer = transfer;
+    }
+
+    /** Returns the placement over the members of {@code catalog}. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity, and equals would visit every member.
+    public Placement getPlacement(Catalog catalog) {
+        CachedPlacement cached = cachedPlacement;
+        if (cached == null || cached.members() != catalog.members()) {
+            Placement placement =
+                    new Placement(catalog.members().values(), node.settings().initialWorkerCount());
+            cached = new CachedPlacement(catalog.members(), placement);
+            cachedPlacement = cached;
+        }
+        return cached.placement();
+    }
+
+    /** Replicates a blob that this node has just stored. A coordinator is its source but not one of its replicas. */
+    public Blob replicateLocalBlob(Blob blob) {
+        List<String> local = List.of(node.getName());
+        return new Replication(
+                        blob.withReplicas(local), node.self().role() == NodeRole.WORKER ? local : List.of(), Set.of())
+                .run();
+    }
+
+    /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */
+    public Blob addReplicas(Blob blob, Set<String> excludedWorkers) {
+        return new Replication(blob, blob.replicas(), excludedWorkers).run();
+    }
+
+    private record CachedPlacement(Map<String, Member> members, Placement placement) {}
+
+    private final class Replication {
+        private final Blob blob;
+        private final Placement placement = getPlacement(node.getCatalog());
+        private final int copysetNumber = sequenceNumber.getAndIncrement();
+        private final Mailbox mailbox = new Mailbox(node.scheduler());
+        private final List<String> holders;
+        private final Set<String> triedWorkers;
+        private final Map<String, Long> startNanoTimes = new LinkedHashMap<>();
+        private final List<Long> finishedNanos = new ArrayList<>();
+        private String lastFailure = "too few workers are reachable";
+
+        Replication(Blob blob, List<String> holders, Set<String> excludedWorkers) {
+            this.blob = blob;
+            this.holders = new ArrayList<>(holders);
+            this.triedWorkers = new HashSet<>(excludedWorkers);
+        }
+
+        Blob run() {
+            startTargets();
+            mailbox.runUntil(
+                    () -> placement.isSufficient(holders), STRAGGLER_POLICY.getCheckInterval(), this::startTargets);
+            return blob.withReplicas(holders);
+        }
+
+        private void startTargets() {
+            Duration delay = Duration.ofNanos(STRAGGLER_POLICY.getDelayNanos(finishedNanos, 1));
+            List<String> expectedHolders = new ArrayList<>(holders);
+            startNanoTimes.forEach((target, startNanoTime) -> {
+                if (!node.tasks().hasElapsed(startNanoTime, delay)) {
+                    expectedHolders.add(target);
+                }
+            });
+            while (!placement.isSufficient(expectedHolders)) {
+                Optional<String> target = placement.chooseTarget(
+                        expectedHolders,
+                        copysetNumber,
+                        worker ->
+                                !triedWorkers.contains(worker) && !node.peers().isSuspected(worker));
+                if (target.isEmpty()) {
+                    checkRunningTargetsSuffice();
+                    return;
+                }
+                expectedHolders.add(target.get());
+                startTarget(target.get());
+            }
+        }
+
+        private void checkRunningTargetsSuffice() {
+            if (!placement.isSufficient(Stream.concat(holders.stream(), startNanoTimes.keySet().stream())
+                    .toList())) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "cannot store " + placement.getReplicaCount() + " replicas of " + blob.name() + ": "
+                                + lastFailure);
+            }
+        }
+
+        private void startTarget(String target) {
+            long startNanoTime = node.scheduler().getNanoTime();
+            Blob sources = blob.withReplicas(Stream.concat(blob.replicas().stream(), holders.stream())
+                    .distinct()
+                    .toList());
+            triedWorkers.add(target);
+            startNanoTimes.put(target, startNanoTime);
+            mailbox.startCall(
+                    () -> transfer.requestFetch(target, sources),
+                    reply -> {
+                        startNanoTimes.remove(target);
+                        holders.add(target);
+                        finishedNanos.add(node.scheduler().getNanoTime() - startNanoTime);
+                    },
+                    error -> {
+                        startNanoTimes.remove(target);
+                        lastFailure = String.valueOf(error.getMessage());
+                        startTargets();
+                    });
+        }
+    }
+}

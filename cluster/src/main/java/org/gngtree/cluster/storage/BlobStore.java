@@ -1,0 +1,272 @@
+package org.gngtree.cluster.storage;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The immutable files of one node. A file appears under its name only after its contents are durable.
+ *
+ * <p>A file that fails a read is no longer listed as intact, but stays on disk until a good copy replaces it.
+ */
+public final class BlobStore {
+    private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
+    private static final String TEMPORARY_PREFIX = "tmp-";
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final Disk disk;
+    private final Scheduler scheduler;
+    private final long reservedBytes;
+    private final Map<String, Long> intactSizes = new ConcurrentHashMap<>();
+    private final AtomicLong changeCount = new AtomicLong();
+
+    /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
+    public BlobStore(Disk disk, Scheduler scheduler, long reservedBytes) {
+        this.disk = disk;
+        this.scheduler = scheduler;
+        this.reservedBytes = reservedBytes;
+    }
+
+    /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
+    public void recoverFiles() {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            for (String name : disk.listFiles()) {
+                if (name.startsWith(TEMPORARY_PREFIX)) {
+                    disk.deleteFile(name);
+                } else if (BlobNames.isBlobName(name)) {
+                    try (ByteSource source = disk.openFile(name)) {
+                        intactSizes.put(name, source.getSize());
+                    } catch (IOException error) {
+                        LOG.warn("File {} is unreadable: {}", name, error.toString());
+                    }
+                }
+            }
+            // The previous process may have been killed between a rename and its directory sync.
+            disk.syncDirectory();
+            return true;
+        });
+    }
+
+    /** Returns whether {@code blob} is present with the right size and has not failed a read. */
+    public boolean hasBlob(Blob blob) {
+        return Long.valueOf(blob.size()).equals(intactSizes.get(blob.name()));
+    }
+
+    /** Returns the names of the files that have not failed a read. */
+    public SortedSet<String> listIntactNames() {
+        return new TreeSet<>(intactSizes.keySet());
+    }
+
+    /** Returns a number that changes whenever a file is added, removed or found damaged. */
+    public long getChangeCount() {
+        return changeCount.get();
+    }
+
+    /** Returns the free space above the reserve. */
+    public long getUsableBytes() {
+        return Math.max(0, scheduler.runWork(Scheduler.WorkClass.DISK, disk::getUsableBytes) - reservedBytes);
+    }
+
+    /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged. */
+    public <T> T readBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
+        return openBlob(name, workClass, source -> {
+            try (source) {
+                return reader.readFile(source);
+            }
+        });
+    }
+
+    /** Like {@link #readBlob}, but {@code reader} takes over the open file if it returns normally. */
+    public <T> T openBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
+        return scheduler.runWork(workClass, () -> {
+            ByteSource source = null;
+            try {
+                source = disk.openFile(name);
+                return reader.readFile(source);
+            } catch (IOException | UncheckedIOException error) {
+                markDamaged(name, error.toString());
+                if (source != null) {
+                    source.close();
+                }
+                throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
+            }
+        });
+    }
+
+    /** Rereads the whole file, records whether it equals {@code blob}, and returns that. */
+    public boolean checkBlob(Blob blob, Scheduler.WorkClass workClass) {
+        return Tasks.tryAction(
+                "Checking " + blob.name(),
+                () -> readBlob(blob.name(), workClass, source -> {
+                    CRC32C checksum = new CRC32C();
+                    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, blob.size()));
+                    for (long position = 0; position < blob.size(); position += buffer.limit()) {
+                        source.readFully(position, buffer.clear().limit((int)
+                                Math.min(BUFFER_BYTES, blob.size() - position)));
+                        checksum.update(buffer.flip());
+                    }
+                    if (source.getSize() != blob.size() || (int) checksum.getValue() != blob.checksum()) {
+                        throw new CorruptDataException("the size or the checksum differs from the catalog");
+                    }
+                    if (!hasBlob(blob)) {
+                        disk.syncDirectory();
+                        markIntact(blob.name(), blob.size());
+                    }
+                    return true;
+                }));
+    }
+
+    /** Stores {@code bytes} durably as blob {@code name}. */
+    public Blob storeBytes(String name, byte[] bytes) {
+        try (TemporaryFile file = createTemporaryFile(bytes.length)) {
+            file.writeContents(Scheduler.WorkClass.DISK, output -> {
+                output.write(bytes);
+                return true;
+            });
+            return file.commitAs(name);
+        }
+    }
+
+    /** Creates a file for about {@code expectedBytes}, which is deleted on close unless it is committed. */
+    public TemporaryFile createTemporaryFile(long expectedBytes) {
+        long usableBytes = getUsableBytes();
+        if (usableBytes < expectedBytes) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "disk space is exhausted: " + expectedBytes + " bytes are needed and " + usableBytes
+                            + " are usable");
+        }
+        String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
+        return new TemporaryFile(name, scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.createFile(name)));
+    }
+
+    /** Records that file {@code name} failed a read, so that it is checked and fetched again. */
+    public void markDamaged(String name, String reason) {
+        if (intactSizes.remove(name) != null) {
+            changeCount.incrementAndGet();
+            LOG.warn("File {} is damaged: {}", name, reason);
+        }
+    }
+
+    List<String> listBlobFiles() {
+        return scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles).stream()
+                .filter(BlobNames::isBlobName)
+                .toList();
+    }
+
+    void deleteBlob(String name) {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            disk.deleteFile(name);
+            return true;
+        });
+        intactSizes.remove(name);
+        changeCount.incrementAndGet();
+    }
+
+    private void markIntact(String name, long size) {
+        intactSizes.put(name, size);
+        changeCount.incrementAndGet();
+    }
+
+    /** Reads an open file. */
+    @FunctionalInterface
+    public interface FileReader<T> {
+        T readFile(ByteSource source) throws IOException;
+    }
+
+    /** Writes to a stream that it does not close. */
+    @FunctionalInterface
+    public interface FileWriter<T> {
+        T writeFile(OutputStream output) throws IOException;
+    }
+
+    /** A file that is being written, or scratch data that needs no durability. One thread writes it. */
+    public final class TemporaryFile implements AutoCloseable {
+        private final String temporaryName;
+        private final Disk.WritableFile file;
+        private final CRC32C checksum = new CRC32C();
+        private long size;
+
+        private TemporaryFile(String temporaryName, Disk.WritableFile file) {
+            this.temporaryName = temporaryName;
+            this.file = file;
+        }
+
+        /** Appends what {@code writer} writes. */
+        public <T> T writeContents(Scheduler.WorkClass workClass, FileWriter<T> writer) {
+            return scheduler.runWork(workClass, () -> {
+                OutputStream output = new BufferedOutputStream(new AppendingStream(), BUFFER_BYTES / 4);
+                T result = writer.writeFile(output);
+                output.flush();
+                return result;
+            });
+        }
+
+        /** Fills {@code destination} from {@code position}. Call it from a unit of work. */
+        public void readFully(long position, ByteBuffer destination) throws IOException {
+            try (ByteSource source = disk.openFile(temporaryName)) {
+                source.readFully(position, destination);
+            }
+        }
+
+        /** Returns whether the bytes written so far are those of {@code blob}. */
+        public boolean matchesBlob(Blob blob) {
+            return size == blob.size() && (int) checksum.getValue() == blob.checksum();
+        }
+
+        /** Makes the file durable under {@code name} and returns it with no replicas. */
+        public Blob commitAs(String name) {
+            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                file.syncContents();
+                disk.renameFile(temporaryName, name);
+                disk.syncDirectory();
+                return true;
+            });
+            markIntact(name, size);
+            return new Blob(name, size, (int) checksum.getValue(), List.of(), 0);
+        }
+
+        @Override
+        public void close() {
+            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                file.close();
+                disk.deleteFile(temporaryName);
+                return true;
+            });
+        }
+
+        private final class AppendingStream extends OutputStream {
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                file.appendBytes(ByteBuffer.wrap(bytes, offset, length));
+                checksum.update(bytes, offset, length);
+                size += length;
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package org.gngtree.cluster.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.TrafficMeter;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+
+/** Copies blobs between nodes. The receiver pulls pieces, which bounds its memory, and verifies the whole file. */
+public final class BlobTransfer {
+    private static final RpcMethod<ReadRequest, ByteBuffer> READ =
+            RpcMethod.defineBulk("blob.read", RpcMethod.Purpose.REPLICATION, ReadRequest.class);
+    private static final RpcMethod<FetchRequest, Boolean> FETCH = RpcMethod.define(
+            "blob.fetch", RpcMethod.Purpose.REPLICATION, RpcMethod.LONG_TIMEOUT, FetchRequest.class, Boolean.class);
+    private static final int PIPELINE_DEPTH = 3;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final Memoizer<FetchRequest, Boolean> fetches = new Memoizer<>();
+
+    public BlobTransfer(NodeContext node, BlobStore store) {
+        this.node = node;
+        this.store = store;
+        node.rpc().registerHandler(READ, this::readPiece);
+        node.rpc().registerHandler(FETCH, request -> fetchBlob(request.blob()));
+    }
+
+    /** Makes {@code target} hold {@code blob} durably, copying it from one of the blob's replicas if necessary. */
+    public boolean requestFetch(String target, Blob blob) {
+        return node.peers().callNode(target, FETCH, new FetchRequest(blob));
+    }
+
+    /** Makes this node hold {@code blob} durably. An existing file counts only after it has been reread. */
+    public boolean fetchBlob(Blob blob) {
+        return fetches.computeShared(
+                new FetchRequest(blob),
+                () -> store.checkBlob(blob, Scheduler.WorkClass.DISK)
+                        || trySources(blob, source -> copyToStore(blob, source)));
+    }
+
+    /** Returns the verified contents of a small blob, from the local file or else from one of its replicas. */
+    public byte[] loadBytes(Blob blob) {
+        if (store.hasBlob(blob)) {
+            try {
+                return readVerifiedBytes(blob, node.getName());
+            } catch (ApiException error) {
+                store.markDamaged(blob.name(), String.valueOf(error.getMessage()));
+            }
+        }
+        return trySources(blob, source -> readVerifiedBytes(blob, source));
+    }
+
+    private <T> T trySources(Blob blob, Function<String, T> transfer) {
+        String reason = "it has no other replica";
+        for (String source : node.peers().orderByHealth(blob.replicas())) {
+            if (!source.equals(node.getName())) {
+                try {
+                    return transfer.apply(source);
+                } catch (RuntimeException error) {
+                    reason = Tasks.toApiException(error).getMessage();
+                }
+            }
+        }
+        throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " cannot fetch " + blob.name() + ": " + reason);
+    }
+
+    private boolean copyToStore(Blob blob, String source) {
+        try (BlobStore.TemporaryFile file = store.createTemporaryFile(blob.size())) {
+            streamPieces(
+                    blob,
+                    source,
+                    piece -> file.writeContents(Scheduler.WorkClass.DISK, output -> {
+                        output.write(piece.array(), 0, piece.limit());
+                        return true;
+                    }));
+            if (!file.matchesBlob(blob)) {
+                throw reportCorruptSource(blob, source);
+            }
+            file.commitAs(blob.name());
+            return true;
+        }
+    }
+
+    private byte[] readVerifiedBytes(Blob blob, String source) {
+        ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(blob.size()));
+        streamPieces(blob, source, contents::put);
+        CRC32C checksum = new CRC32C();
+        checksum.update(contents.flip());
+        if ((int) checksum.getValue() != blob.checksum()) {
+            throw reportCorruptSource(blob, source);
+        }
+        return contents.array();
+    }
+
+    /** Makes {@code source} check its file, by a fetch without replicas, and returns the error to throw. */
+    private ApiException reportCorruptSource(Blob blob, String source) {
+        Tasks.tryAction("Reporting a corrupt file", () -> requestFetch(source, blob.withReplicas(List.of())));
+        return new ApiException(ErrorCode.UNAVAILABLE, "the copy of " + blob.name() + " on " + source + " is corrupt");
+    }
+
+    private void streamPieces(Blob blob, String source, Consumer<ByteBuffer> sink) {
+        int pieceBytes = node.settings().transferBytes();
+        Queue<CompletableFuture<ByteBuffer>> pending = new ArrayDeque<>();
+        for (long position = 0; position < blob.size() || !pending.isEmpty(); ) {
+            if (position < blob.size() && pending.size() < PIPELINE_DEPTH) {
+                ReadRequest request =
+                        new ReadRequest(blob.name(), position, (int) Math.min(pieceBytes, blob.size() - position));
+                pending.add(node.tasks().forkTask(() -> node.peers().callNode(source, READ, request)));
+                position += request.length();
+            } else {
+                sink.accept(Tasks.joinUnwrapped(pending.remove()));
+            }
+        }
+    }
+
+    private ByteBuffer readPiece(ReadRequest request) {
+        return store.readBlob(request.name(), Scheduler.WorkClass.DISK, source -> {
+            ByteBuffer piece = Codec.allocateBulk(request.length());
+            source.readFully(request.position(), piece);
+            return piece;
+        });
+    }
+
+    private record ReadRequest(String name, long position, int length) implements TrafficMeter.Metered {
+        @Override
+        public long getOwnerId() {
+            return BlobNames.getOwnerId(name);
+        }
+    }
+
+    private record FetchRequest(Blob blob) {}
+}

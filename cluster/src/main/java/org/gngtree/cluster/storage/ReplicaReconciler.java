@@ -1,0 +1,147 @@
+package org.gngtree.cluster.storage;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+
+/**
+ * Makes the files of this node match the catalog: it fetches the replicas that are placed here, deletes the files that
+ * nothing needs, and rereads the rest from time to time.
+ *
+ * <p>One thread both deletes and reports. A file that a report counts as present at some revision is therefore never
+ * deleted on the strength of an older one, and the leader can rely on reports when it drops another replica.
+ */
+public final class ReplicaReconciler {
+    /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
+    private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
+
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofMinutes(10);
+    private static final int FETCH_CONCURRENCY = 2;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final BlobTransfer transfer;
+    private final ManifestCache manifests;
+    private Map<String, Long> unreferencedNanoTimes = Map.of();
+    private long reconciledChangeCount = -1;
+    private volatile Heartbeat report;
+
+    public ReplicaReconciler(NodeContext node, BlobStore store, BlobTransfer transfer, ManifestCache manifests) {
+        this.node = node;
+        this.store = store;
+        this.transfer = transfer;
+        this.manifests = manifests;
+        this.report = new Heartbeat(node.getName(), 0, -1, Set.of());
+    }
+
+    public void start() {
+        Tasks tasks = node.tasks();
+        tasks.repeatWhile("Reconciling files", () -> true, INTERVAL, this::reconcileFiles);
+        tasks.repeatWhile("Fetching replicas", () -> true, INTERVAL, this::fetchMissingBlobs);
+        node.scheduler().startThread(() -> {
+            tasks.sleep(Collections.min(List.of(node.settings().scrubInterval(), MAX_FIRST_SCRUB_DELAY)));
+            tasks.repeatWhile("Scrubbing", () -> true, node.settings().scrubInterval(), this::scrubBlobs);
+        });
+    }
+
+    /** Returns the result of the last pass. It does not touch the disk, so a slow disk cannot delay a heartbeat. */
+    public Heartbeat getReport() {
+        return report;
+    }
+
+    private void reconcileFiles() {
+        Catalog catalog = node.getCatalog();
+        long changeCount = store.getChangeCount();
+        Set<String> missingBlobs = report.missingBlobs();
+        if (catalog.revision() != report.reconciledRevision()
+                || changeCount != reconciledChangeCount
+                || !unreferencedNanoTimes.isEmpty()) {
+            deleteUnreferencedFiles(catalog);
+            missingBlobs = listAssignedBlobs(catalog)
+                    .filter(blob -> !store.hasBlob(blob))
+                    .map(Blob::name)
+                    .collect(Collectors.toCollection(TreeSet::new));
+            manifests.evictManifests(catalog);
+            node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
+        }
+        report = new Heartbeat(node.getName(), store.getUsableBytes(), catalog.revision(), missingBlobs);
+        reconciledChangeCount = changeCount;
+    }
+
+    private void deleteUnreferencedFiles(Catalog catalog) {
+        Map<String, Long> previousNanoTimes = unreferencedNanoTimes;
+        Map<String, Long> nanoTimes = new HashMap<>();
+        for (String name : store.listBlobFiles()) {
+            if (!isReferenced(catalog, name)) {
+                long nanoTime =
+                        previousNanoTimes.getOrDefault(name, node.scheduler().getNanoTime());
+                if (wasNeverPublished(catalog, name) || node.tasks().hasElapsed(nanoTime, DELETION_DELAY)) {
+                    store.deleteBlob(name);
+                } else {
+                    nanoTimes.put(name, nanoTime);
+                }
+            }
+        }
+        unreferencedNanoTimes = nanoTimes;
+    }
+
+    /** A lagging catalog errs on the safe side: it knows neither the newer owners nor that an owner has finished. */
+    private boolean isReferenced(Catalog catalog, String name) {
+        Blob blob = catalog.blobs().get(name);
+        return catalog.isOwnerActive(BlobNames.getOwnerId(name))
+                || (blob != null
+                        && (BlobNames.isManifest(name)
+                                || blob.replicas().isEmpty()
+                                || blob.replicas().contains(node.getName())));
+    }
+
+    private static boolean wasNeverPublished(Catalog catalog, String name) {
+        long ownerId = BlobNames.getOwnerId(name);
+        Build build = catalog.builds().get(ownerId);
+        return build != null
+                ? build.version() == null
+                : catalog.requireImport(ownerId).state() == Import.State.ABORTED;
+    }
+
+    private Stream<Blob> listAssignedBlobs(Catalog catalog) {
+        return catalog.blobs().values().stream().filter(blob -> blob.replicas().contains(node.getName()));
+    }
+
+    private void fetchMissingBlobs() {
+        node.tasks().mapParallel(List.copyOf(report.missingBlobs()), FETCH_CONCURRENCY, name -> {
+            Blob blob = node.getCatalog().blobs().get(name);
+            if (blob == null || store.hasBlob(blob) || !blob.replicas().contains(node.getName())) {
+                return false;
+            }
+            Blob sources = BlobNames.isManifest(name) ? manifests.withAllSources(blob, List.of()) : blob;
+            return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(sources));
+        });
+    }
+
+    private void scrubBlobs() {
+        for (Blob blob : listAssignedBlobs(node.getCatalog()).toList()) {
+            while (node.getCatalog().hasProgressingBuild()) {
+                node.tasks().sleep(INTERVAL);
+            }
+            if (store.hasBlob(blob)) {
+                store.checkBlob(blob, Scheduler.WorkClass.BACKGROUND);
+            }
+        }
+    }
+}

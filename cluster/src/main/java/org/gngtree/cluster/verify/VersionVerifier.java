@@ -1,0 +1,210 @@
+package org.gngtree.cluster.verify;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.VerifyReport;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardVerifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rereads a version. Every reachable replica of its shards and input is compared with its checksum; one intact replica
+ * of each shard is checked against the tree's invariants; and the rows of the shards are compared with the input.
+ */
+public final class VersionVerifier {
+    private static final RpcMethod<BlobList, StringList> CHECK_FILES = RpcMethod.define(
+            "verify.files", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, BlobList.class, StringList.class);
+    private static final RpcMethod<ShardRequest, StringList> CHECK_SHARDS = RpcMethod.define(
+            "verify.shards", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, ShardRequest.class, StringList.class);
+    private static final RpcMethod<InputRequest, Long> SUM_INPUT = RpcMethod.define(
+            "verify.input", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, InputRequest.class, Long.class);
+    private static final HedgePolicy STRAGGLER_POLICY =
+            new HedgePolicy(Duration.ofSeconds(30), 5, RpcMethod.LONG_TIMEOUT);
+    private static final int MAX_PROBLEM_COUNT = 100;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ManifestCache manifests;
+
+    public VersionVerifier(NodeContext node, BlobStore store, ManifestCache manifests) {
+        this.node = node;
+        this.store = store;
+        this.manifests = manifests;
+        node.rpc().registerHandler(CHECK_FILES, this::checkLocalFiles);
+        node.rpc().registerHandler(CHECK_SHARDS, this::checkLocalShards);
+        node.rpc().registerHandler(SUM_INPUT, this::sumLocalInput);
+    }
+
+    /** Verifies version {@code number} of {@code datasetName}, or its latest version. */
+    public VerifyReport verifyVersion(String datasetName, @Nullable Long number) {
+        Catalog catalog = node.catalogClient().readLatest();
+        Dataset dataset = catalog.requireDataset(datasetName);
+        Version version = dataset.requireVersion(number);
+        Blob manifestBlob = catalog.requireBlob(BlobNames.getManifestName(version.buildId()));
+        Manifest manifest = manifests.loadManifest(manifestBlob).manifest();
+        List<Chunk> input = catalog.getInput(version.buildId());
+        List<String> shardNames = IntStream.range(0, version.shardCount())
+                .mapToObj(index -> BlobNames.getShardName(version.buildId(), index))
+                .toList();
+        List<Blob> blobs = Stream.of(
+                        List.of(manifestBlob.name()),
+                        shardNames,
+                        input.stream().map(Chunk::blobName).toList())
+                .flatMap(List::stream)
+                .map(catalog::requireBlob)
+                .toList();
+
+        List<String> damagedReplicas = new ArrayList<>();
+        Map<String, List<String>> usableReplicas = checkReplicas(blobs, damagedReplicas);
+        List<String> problems = new ArrayList<>();
+        usableReplicas.forEach((name, replicas) -> {
+            if (replicas.isEmpty()) {
+                problems.add("file " + name + " has no intact replica");
+            }
+        });
+        if (problems.isEmpty()) {
+            Function<String, List<String>> replicaFunction =
+                    name -> node.peers().orderByHealth(usableReplicas.getOrDefault(name, List.of()));
+            new Scatter<String, StringList>(
+                            node.scheduler(),
+                            STRAGGLER_POLICY,
+                            replicaFunction,
+                            (worker, names) ->
+                                    node.peers().callNode(worker, CHECK_SHARDS, new ShardRequest(manifestBlob, names)))
+                    .streamReplies(shardNames, reply -> problems.addAll(reply.values()));
+            long inputChecksum = sumInput(input, dataset.dimension(), replicaFunction);
+            long inputRowCount = input.stream().mapToLong(Chunk::rowCount).sum();
+            if (inputRowCount != manifest.getRowCount() || inputChecksum != manifest.getRowChecksum()) {
+                problems.add("the " + manifest.getRowCount() + " rows of the leaves differ from the " + inputRowCount
+                        + " input rows");
+            }
+        }
+        if (!manifest.getTreeDigest().equals(version.treeDigest())) {
+            problems.add("the tree has digest " + manifest.getTreeDigest() + ", but the catalog records "
+                    + version.treeDigest());
+        }
+        // Files of a version that was retired in the meantime are legitimately gone.
+        if (!problems.isEmpty()) {
+            node.catalogClient().readLatest().requireDataset(datasetName).requireVersion(version.number());
+        }
+        return new VerifyReport(
+                problems.isEmpty(),
+                version.number(),
+                manifest.getRowCount(),
+                manifest.getLeafCount(),
+                manifest.getMaxLeafSize(),
+                manifest.getTreeDigest(),
+                problems.stream().limit(MAX_PROBLEM_COUNT).toList(),
+                damagedReplicas.stream().limit(MAX_PROBLEM_COUNT).toList());
+    }
+
+    /** Returns the replicas of each blob that were not found damaged, and describes the others in {@code damaged}. */
+    private Map<String, List<String>> checkReplicas(List<Blob> blobs, List<String> damaged) {
+        Map<String, List<Blob>> blobsByWorker = new TreeMap<>();
+        Map<String, List<String>> usableReplicas = new TreeMap<>();
+        for (Blob blob : blobs) {
+            usableReplicas.put(blob.name(), new ArrayList<>(blob.replicas()));
+            blob.replicas()
+                    .forEach(worker -> blobsByWorker
+                            .computeIfAbsent(worker, key -> new ArrayList<>())
+                            .add(blob));
+        }
+        Scatter.callEach(
+                        node.scheduler(),
+                        STRAGGLER_POLICY,
+                        blobsByWorker.keySet(),
+                        worker -> node.peers()
+                                .callNode(
+                                        worker,
+                                        CHECK_FILES,
+                                        new BlobList(blobsByWorker.getOrDefault(worker, List.of()))))
+                .forEach((worker, reply) -> reply.values().forEach(name -> {
+                    damaged.add(name + " on " + worker);
+                    Objects.requireNonNull(usableReplicas.get(name)).remove(worker);
+                }));
+        return usableReplicas;
+    }
+
+    private long sumInput(List<Chunk> input, int dimension, Function<String, List<String>> replicaFunction) {
+        Scatter<Chunk, Long> scatter = new Scatter<>(
+                node.scheduler(),
+                STRAGGLER_POLICY,
+                chunk -> replicaFunction.apply(chunk.blobName()),
+                (worker, chunks) -> node.peers().callNode(worker, SUM_INPUT, new InputRequest(chunks, dimension)));
+        return scatter.collectReplies(input).stream().mapToLong(Long::longValue).sum();
+    }
+
+    private StringList checkLocalFiles(BlobList request) {
+        return new StringList(collectInParallel(
+                request.blobs(),
+                blob -> store.checkBlob(blob, Scheduler.WorkClass.BACKGROUND) ? List.of() : List.of(blob.name())));
+    }
+
+    private StringList checkLocalShards(ShardRequest request) {
+        Manifest manifest = manifests.loadManifest(request.manifest()).manifest();
+        return new StringList(collectInParallel(request.shardNames(), name -> {
+            List<String> problems = store.readBlob(
+                    name,
+                    Scheduler.WorkClass.BACKGROUND,
+                    source -> ShardVerifier.verify(manifest, BlobNames.getShardIndex(name), source, name));
+            // Damage since the first pass concerns this replica only, so the caller must try another one.
+            if (!problems.isEmpty()
+                    && !store.checkBlob(
+                            node.catalogClient().lookUp(catalog -> catalog.requireBlob(name)),
+                            Scheduler.WorkClass.BACKGROUND)) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " on " + node.getName() + " is damaged");
+            }
+            return problems;
+        }));
+    }
+
+    private long sumLocalInput(InputRequest request) {
+        return node
+                .tasks()
+                .mapParallel(
+                        request.chunks(),
+                        node.scheduler().getCoreCount(),
+                        chunk -> ChunkReader.readChunk(
+                                store, chunk, request.dimension(), reader -> reader.sumRows(0, chunk.rowCount())))
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    private <I, R> List<R> collectInParallel(List<I> inputs, Function<I, List<R>> function) {
+        return node.tasks().mapParallel(inputs, node.scheduler().getCoreCount(), function).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private record BlobList(List<Blob> blobs) {}
+
+    private record StringList(List<String> values) {}
+
+    private record ShardRequest(Blob manifest, List<String> shardNames) {}
+
+    private record InputRequest(List<Chunk> chunks, int dimension) {}
+}

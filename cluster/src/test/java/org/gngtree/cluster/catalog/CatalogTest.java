@@ -1,0 +1,157 @@
+package org.gngtree.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Drives the state machine with encoded commands, as the replicated log does. */
+class CatalogTest {
+    private static final long TERM = 7;
+    private static final Build.Outcome NO_OUTCOME = new Build.Outcome(null, null, null);
+
+    private final CatalogStateMachine stateMachine = new CatalogStateMachine();
+
+    @BeforeEach
+    void createDataset() {
+        applyCommand(
+                new MemberCommands.RegisterNode(new NodeDescriptor("w", NodeRole.WORKER, "z", "h:1", "http://h"), 2));
+        importChunks("first", 10, 5);
+    }
+
+    @Test
+    void assignsConsecutiveIdsAcrossImportsAndPinsTheInputAtSubmission() {
+        long buildId = submitBuild("key", 1);
+        importChunks("second", 3);
+
+        assertThat(getCatalog().requireDataset("d").chunks())
+                .extracting(Chunk::firstId)
+                .containsExactly(0L, 10L, 15L);
+        assertThat(getCatalog().getInput(buildId)).hasSize(2);
+    }
+
+    @Test
+    void refusesToCommitAnImportWithAMissingChunk() {
+        long importId = applyCommand(new DatasetCommands.BeginImport("gap", "", "d", 4, 100));
+        applyCommand(new DatasetCommands.AddChunks(importId, List.of(createChunk(importId, 1, 8))));
+
+        assertThatThrownBy(() -> applyCommand(new DatasetCommands.CommitImport(importId, 1)))
+                .hasMessageContaining("indexes up to 1");
+        assertThat(getCatalog().requireDataset("d").rowCount()).isEqualTo(15);
+    }
+
+    @Test
+    void createsOneBuildPerKeyAndRefusesTheKeyWithOtherParameters() {
+        assertThat(submitBuild("key", 1)).isEqualTo(submitBuild("key", 1));
+        assertThatThrownBy(() -> submitBuild("key", 2)).hasMessageContaining("already used");
+        assertThat(getCatalog().builds()).hasSize(1);
+    }
+
+    @Test
+    void keepsTheHighestProgressAndStaysBelowOneUntilCommitted() {
+        long buildId = submitBuild("key", 1);
+        applyCommand(new BuildCommands.ReportProgress(buildId, new Build.Progress(1, "commit", null, Map.of())));
+        applyCommand(new BuildCommands.ReportProgress(buildId, new Build.Progress(0.1, "scan", null, Map.of())));
+
+        assertThat(getCatalog().requireBuild(buildId).progress().fraction()).isEqualTo(0.999);
+    }
+
+    @Test
+    void ignoresACommandThatIsAppendedInAnotherTerm() {
+        Catalog before = getCatalog();
+        byte[] reply = stateMachine.applyCommand(
+                TERM + 1, new LogEntry(TERM, new DatasetCommands.DeleteDataset("k", "d")).toBytes());
+
+        assertThat(CommandResult.CODEC.decoder().apply(reply).errorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(getCatalog()).isEqualTo(before);
+    }
+
+    @Test
+    void excludesCancellationAndPublicationFromEachOther() {
+        long cancelledId = submitBuild("a", 1);
+        applyCommand(new BuildCommands.FinishBuild(cancelledId, BuildState.CANCELLED, NO_OUTCOME));
+        long publishedId = submitBuild("b", 1);
+        publishVersion(publishedId);
+
+        assertThatThrownBy(() -> publishVersion(cancelledId)).hasMessageContaining("already cancelled");
+        assertThatThrownBy(() ->
+                        applyCommand(new BuildCommands.FinishBuild(publishedId, BuildState.CANCELLED, NO_OUTCOME)))
+                .hasMessageContaining("already published");
+    }
+
+    @Test
+    void keepsTheFilesOfARolledBackBuildAndRemovesThoseOfARetiredOne() {
+        long firstId = submitBuild("a", 1);
+        long secondId = submitBuild("b", 2);
+        publishVersion(firstId);
+        publishVersion(secondId);
+        applyCommand(new DatasetCommands.RollBack("k", "d", 1));
+        applyCommand(new DatasetCommands.SetRetention("k", "d", 1));
+
+        assertThat(getCatalog().requireDataset("d").versions()).containsExactly(new Version(3, firstId, 1, "digest"));
+        assertThat(getCatalog().blobs())
+                .containsKey(BlobNames.getShardName(firstId, 0))
+                .doesNotContainKey(BlobNames.getShardName(secondId, 0));
+    }
+
+    @Test
+    void updatesAReplicaByEntriesAndReplacesOneWithAnotherHistory() {
+        Catalog replica = getCatalog();
+        publishVersion(submitBuild("a", 1));
+        CatalogUpdate byEntries = stateMachine.createUpdate(replica.revision(), replica.historyHash());
+        CatalogUpdate bySnapshot = stateMachine.createUpdate(replica.revision(), replica.historyHash() + 1);
+
+        assertThat(byEntries.entries()).hasSize(2);
+        assertThat(byEntries.applyTo(replica, replica)).isEqualTo(getCatalog());
+        assertThat(byEntries.applyTo(getCatalog(), replica)).isEqualTo(getCatalog());
+        assertThat(bySnapshot.snapshot()).isNotNull();
+        assertThat(bySnapshot.applyTo(replica, replica)).isEqualTo(getCatalog());
+    }
+
+    private Catalog getCatalog() {
+        return stateMachine.getCatalog();
+    }
+
+    private long applyCommand(Command command) {
+        return CommandResult.CODEC
+                .decoder()
+                .apply(stateMachine.applyCommand(TERM, new LogEntry(TERM, command).toBytes()))
+                .requireValue();
+    }
+
+    private long submitBuild(String key, long seed) {
+        return applyCommand(new BuildCommands.SubmitBuild(key, "d", seed, 16, 0, 0));
+    }
+
+    private void publishVersion(long buildId) {
+        applyCommand(new BuildCommands.PublishVersion(
+                buildId,
+                "digest",
+                createBlob(BlobNames.getManifestName(buildId)),
+                List.of(createBlob(BlobNames.getShardName(buildId, 0)))));
+    }
+
+    private void importChunks(String key, int... rowCounts) {
+        long importId = applyCommand(new DatasetCommands.BeginImport(key, "", "d", 4, 100));
+        for (int index = rowCounts.length - 1; index >= 0; index--) {
+            applyCommand(
+                    new DatasetCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));
+        }
+        applyCommand(new DatasetCommands.CommitImport(importId, rowCounts.length));
+    }
+
+    private static DatasetCommands.StoredChunk createChunk(long importId, int index, int rowCount) {
+        return new DatasetCommands.StoredChunk(index, rowCount, createBlob(BlobNames.getChunkName(importId, index, 0)));
+    }
+
+    private static Blob createBlob(String name) {
+        return new Blob(name, 1, 0, List.of("w"), 0);
+    }
+}

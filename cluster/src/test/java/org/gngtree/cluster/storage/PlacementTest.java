@@ -1,0 +1,86 @@
+package org.gngtree.cluster.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 8, 40, 400})
+    void givesEveryWorkerTheSameNumberOfReplicas(int workerCount) {
+        Map<String, Long> replicaCounts = placeTwoBlobsPerWorker(workerCount, 1).stream()
+                .flatMap(Set::stream)
+                .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+
+        assertThat(replicaCounts).hasSize(workerCount);
+        assertThat(replicaCounts.values()).containsOnly(2L * Math.min(3, workerCount));
+    }
+
+    @Test
+    void usesFewCopysetsAndNoneWithinARangeOfNeighbouringNames() {
+        Set<Set<String>> copysets = new HashSet<>(placeTwoBlobsPerWorker(400, 1));
+
+        assertThat(copysets).hasSizeLessThanOrEqualTo(272);
+        assertThat(copysets).allSatisfy(copyset -> {
+            List<Integer> indexes =
+                    copyset.stream().map(PlacementTest::parseIndex).sorted().toList();
+            assertThat(indexes.getLast() - indexes.getFirst()).isGreaterThan(20);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 7})
+    void spansAtLeastTwoZones(int zoneCount) {
+        assertThat(placeTwoBlobsPerWorker(20, zoneCount))
+                .allSatisfy(copyset -> assertThat(copyset.stream()
+                                .map(name -> parseIndex(name) % zoneCount)
+                                .distinct())
+                        .hasSizeGreaterThanOrEqualTo(2));
+    }
+
+    @Test
+    void findsNoTargetWhenOnlyOneOfTwoZonesIsEligible() {
+        Placement placement = new Placement(createWorkers(8, 2), 8);
+
+        assertThat(placement.chooseTarget(List.of("worker-0", "worker-2"), 0, name -> parseIndex(name) % 2 == 0))
+                .isEmpty();
+    }
+
+    private static List<Set<String>> placeTwoBlobsPerWorker(int workerCount, int zoneCount) {
+        Placement placement = new Placement(createWorkers(workerCount, zoneCount), workerCount);
+        List<Set<String>> copysets = new ArrayList<>();
+        for (int blobIndex = 0; blobIndex < 2 * workerCount; blobIndex++) {
+            List<String> holders = new ArrayList<>(List.of("worker-" + blobIndex / 2));
+            while (!placement.isSufficient(holders)) {
+                holders.add(
+                        placement.chooseTarget(holders, blobIndex, name -> true).orElseThrow());
+            }
+            copysets.add(Set.copyOf(holders));
+        }
+        return copysets;
+    }
+
+    private static List<Member> createWorkers(int workerCount, int zoneCount) {
+        return IntStream.range(0, workerCount)
+                .mapToObj(index ->
+                        new NodeDescriptor("worker-" + index, NodeRole.WORKER, "zone-" + index % zoneCount, "", ""))
+                .map(descriptor -> new Member(descriptor, 1, false))
+                .toList();
+    }
+
+    private static int parseIndex(String name) {
+        return Integer.parseInt(name.substring("worker-".length()));
+    }
+}
