@@ -105,7 +105,7 @@ final class SharedValues {
             ByteBuffer piece =
                     node.peers().callNode(job.sender(), READ_PIECE, new PieceRequest(job, name, value.size()));
             size = piece.getInt();
-            value.write(piece.array(), piece.position(), piece.remaining());
+            value.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
         }
         return value.toByteArray();
     }

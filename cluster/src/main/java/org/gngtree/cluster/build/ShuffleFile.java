@@ -95,7 +95,7 @@ final class ShuffleFile implements AutoCloseable {
                         : ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
                 RowSegments.writeSegment(buffer, segment, index -> labels[sortedRows[start + index]]);
                 checksums[shard] = computeChecksum(buffer.flip());
-                output.write(buffer.array(), 0, size);
+                output.write(buffer.array(), buffer.arrayOffset(), size);
             }
             offsets[shard + 1] = offsets[shard] + size;
         }

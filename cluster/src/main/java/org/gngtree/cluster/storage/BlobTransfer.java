@@ -84,7 +84,7 @@ public final class BlobTransfer {
                     blob,
                     source,
                     piece -> file.writeContents(Scheduler.WorkClass.DISK, output -> {
-                        output.write(piece.array(), 0, piece.limit());
+                        output.write(piece.array(), piece.arrayOffset(), piece.limit());
                         return true;
                     }));
             if (!file.matchesBlob(blob)) {
