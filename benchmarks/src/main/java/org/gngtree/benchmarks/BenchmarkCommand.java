@@ -1,0 +1,136 @@
+package org.gngtree.benchmarks;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.benchmarks.load.ArrivalSchedule;
+import org.gngtree.benchmarks.load.LoadContext;
+import org.gngtree.benchmarks.load.LoadProfile;
+import org.gngtree.benchmarks.load.OpenLoopRunner;
+import org.gngtree.benchmarks.load.QueryOutcome;
+import org.gngtree.benchmarks.report.AnswerCheck;
+import org.gngtree.benchmarks.report.BenchmarkReport;
+import org.gngtree.benchmarks.report.QueryLog;
+import org.gngtree.benchmarks.report.Window;
+import org.gngtree.benchmarks.report.WindowReport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The steps of every benchmark: calibrate, warm up, measure windows under load, check answers and report. */
+abstract class BenchmarkCommand implements Callable<Integer> {
+    @Mixin
+    private final ConnectionOptions connection = new ConnectionOptions();
+
+    @Mixin
+    private final DatasetOptions dataset = new DatasetOptions();
+
+    @Mixin
+    private final LoadOptions load = new LoadOptions();
+
+    @Option(names = "--warm-up-seconds", description = "Time under load before the first window.")
+    private double warmUpSeconds = 10;
+
+    @Option(names = "--calibration-threads", description = "Concurrent queries while radius and box queries are sized.")
+    private int calibrationThreadCount = 8;
+
+    @Option(names = "--check-count", description = "Answers to compare with a full scan after the last window.")
+    private int checkCount = 9;
+
+    @Option(names = "--query-log", description = "File for one JSON line per query.")
+    private @Nullable Path queryLog;
+
+    @Option(names = "--summary", description = "Print the main figures as 'name value' lines after the JSON object.")
+    private boolean summary;
+
+    /** Returns the expected total length of the windows, for which range queries are calibrated. */
+    abstract double getPlannedSeconds();
+
+    /** Runs while the load is running, and returns the windows to report. */
+    abstract List<Window> measureWindows(ClusterApi api, String datasetName, OpenLoopRunner runner)
+            throws IOException, InterruptedException;
+
+    /** Runs after the load has stopped, and adds the command's own results. */
+    BenchmarkReport completeReport(ClusterApi api, BenchmarkReport report) {
+        return report;
+    }
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        // The log is opened first so that an invalid path fails before the measurement.
+        try (Writer logWriter = queryLog == null ? Writer.nullWriter() : Files.newBufferedWriter(queryLog)) {
+            BenchmarkReport report = runBenchmark(logWriter);
+            System.out.println(ApiJson.MAPPER.writeValueAsString(report));
+            if (summary) {
+                System.out.println(report.formatSummary());
+            }
+            List<String> problems = report.listProblems();
+            problems.forEach(problem -> System.err.println("error: " + problem));
+            return problems.isEmpty() ? 0 : 1;
+        }
+    }
+
+    private BenchmarkReport runBenchmark(Writer logWriter) throws IOException, InterruptedException {
+        LoadProfile profile = load.createProfile();
+        ClusterApi api = connection.createControlClient();
+        DatasetStatus status = api.getDataset(dataset.getName());
+        List<String> endpoints = connection.selectQueryEndpoints(api);
+        LoadContext context = new LoadContext(
+                profile,
+                connection.createQueryClients(endpoints, profile.clientCount()),
+                status.name(),
+                dataset.createProbeSource(api, status),
+                calibrationThreadCount);
+
+        printProgress("calibrating radius and box queries");
+        long calibrationStartNanos = System.nanoTime();
+        ArrivalSchedule schedule = new ArrivalSchedule(context, warmUpSeconds + getPlannedSeconds());
+        double calibrationSeconds = (System.nanoTime() - calibrationStartNanos) / 1e9;
+
+        OpenLoopRunner runner = OpenLoopRunner.startLoad(context, schedule);
+        measureWindow("warm_up", warmUpSeconds, runner);
+        List<Window> windows = measureWindows(api, status.name(), runner);
+        List<QueryOutcome> outcomes = runner.finishLoad();
+        QueryLog.writeLog(logWriter, runner.getStartTime(), windows, outcomes);
+
+        printProgress("comparing " + checkCount + " answers with a full scan");
+        AnswerCheck answerCheck = AnswerCheck.checkAnswers(api, status.name(), windows, outcomes, checkCount);
+        Map<String, WindowReport> windowReports = new LinkedHashMap<>();
+        windows.forEach(window -> windowReports.put(window.name(), WindowReport.summarizeWindow(window, outcomes)));
+        return completeReport(
+                api,
+                new BenchmarkReport(
+                        BenchmarkReport.FORMAT_VERSION,
+                        status.name(),
+                        status.rowCount(),
+                        endpoints.size(),
+                        profile,
+                        calibrationSeconds,
+                        schedule.getReusedRangeQueryCount(),
+                        windowReports,
+                        answerCheck,
+                        null));
+    }
+
+    static Window measureWindow(String name, double seconds, OpenLoopRunner runner) throws InterruptedException {
+        printProgress(name + " window: " + seconds + " s");
+        long startNanos = runner.getElapsedNanos();
+        long durationNanos = (long) (seconds * 1e9);
+        Thread.sleep(Duration.ofNanos(durationNanos));
+        return new Window(name, startNanos, startNanos + durationNanos);
+    }
+
+    static void printProgress(String message) {
+        System.err.println(Instant.ofEpochMilli(System.currentTimeMillis()) + " " + message);
+    }
+}

@@ -1,0 +1,34 @@
+package org.gngtree.benchmarks;
+
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.gngtree.api.ApiException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code benchmarks/run}. */
+@Command(
+        name = "benchmarks/run",
+        description = "Measures a running cluster.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        scope = ScopeType.INHERIT,
+        subcommands = {LoadCommand.class, RebuildCommand.class})
+public final class BenchmarkMain {
+    private BenchmarkMain() {}
+
+    public static void main(String[] arguments) {
+        CommandLine commandLine = new CommandLine(new BenchmarkMain())
+                .setOverwrittenOptionsAllowed(true)
+                .setExecutionExceptionHandler((exception, _, _) -> {
+                    Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+                    boolean expected = cause instanceof ApiException || cause instanceof IllegalArgumentException;
+                    System.err.println("error: "
+                            + (expected ? Objects.requireNonNull(cause).getMessage() : cause));
+                    return 1;
+                });
+        System.exit(commandLine.execute(arguments));
+    }
+}

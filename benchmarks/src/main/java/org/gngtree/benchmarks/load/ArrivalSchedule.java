@@ -1,0 +1,98 @@
+package org.gngtree.benchmarks.load;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.benchmarks.load.ProbeSampler.Probe;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unbounded, seeded sequence of a load's arrivals in time order: a Poisson process whose arrivals go to uniformly
+ * chosen clients, plus a periodic burst from one client. It does not depend on any reply. Not thread-safe.
+ */
+public final class ArrivalSchedule {
+    private final LoadProfile profile;
+    private final ProbeSource probeSource;
+    private final SplittableRandom random;
+    private final ProbeSampler knnSampler;
+    private final BurstSampler burstSampler;
+    private final RangeQueryPool radiusQueries;
+    private final RangeQueryPool boxQueries;
+    private final Deque<Arrival> pendingBurst = new ArrayDeque<>();
+    private double nextPoissonSeconds;
+    private long burstCount;
+
+    /** Calibrates the range queries for a run of {@code plannedSeconds}, which sends queries to the cluster. */
+    public ArrivalSchedule(LoadContext context, double plannedSeconds) {
+        profile = context.profile();
+        probeSource = context.probeSource();
+        SplittableRandom root = new SplittableRandom(profile.seed());
+        random = root.split();
+        knnSampler = new ProbeSampler(profile, root.split());
+        burstSampler = new BurstSampler(probeSource, root.split());
+        radiusQueries = RangeQueryPool.calibratePool(QueryType.RADIUS, context, plannedSeconds, root.split());
+        boxQueries = RangeQueryPool.calibratePool(QueryType.BOX, context, plannedSeconds, root.split());
+        advancePoissonTime();
+        prepareBurst();
+    }
+
+    /** Returns the next arrival, or null if the profile has neither a rate nor bursts. */
+    @Nullable
+    Arrival takeArrival() {
+        if (pendingBurst.isEmpty()) {
+            prepareBurst();
+        }
+        long poissonNanos = toNanos(nextPoissonSeconds);
+        Arrival burstArrival = pendingBurst.peek();
+        if (burstArrival != null && burstArrival.intendedNanos() <= poissonNanos) {
+            return pendingBurst.remove();
+        }
+        if (profile.queriesPerSecond() == 0) {
+            return null;
+        }
+        advancePoissonTime();
+        return new Arrival(poissonNanos, random.nextInt(profile.clientCount()), drawQuery());
+    }
+
+    /** Returns how many range queries were used again because the run outlasted the planned duration. */
+    public long getReusedRangeQueryCount() {
+        return radiusQueries.getReusedCount() + boxQueries.getReusedCount();
+    }
+
+    private LoadQuery drawQuery() {
+        double value = random.nextDouble();
+        if (value < profile.radiusShare()) {
+            return radiusQueries.takeQuery();
+        }
+        if (value < profile.radiusShare() + profile.boxShare()) {
+            return boxQueries.takeQuery();
+        }
+        Probe probe = knnSampler.drawProbe();
+        return createKnnQuery(probe.kind(), probe.generateVector(probeSource));
+    }
+
+    private void advancePoissonTime() {
+        nextPoissonSeconds += random.nextExponential() / profile.queriesPerSecond();
+    }
+
+    /** Bursts fall in the middle of each period, so a window of whole periods has an unambiguous number of them. */
+    private void prepareBurst() {
+        if (profile.burstSize() == 0) {
+            return;
+        }
+        long intendedNanos = toNanos((burstCount++ + 0.5) * profile.burstPeriodSeconds());
+        int clientIndex = random.nextInt(profile.clientCount());
+        for (float[] probe : burstSampler.drawBurst(profile.burstSize())) {
+            pendingBurst.add(new Arrival(intendedNanos, clientIndex, createKnnQuery(ProbeKind.BURST, probe)));
+        }
+    }
+
+    private LoadQuery createKnnQuery(ProbeKind kind, float[] probe) {
+        return new LoadQuery(QueryType.KNN, kind, QueryRequest.createKnn(probe, profile.k()));
+    }
+
+    private static long toNanos(double seconds) {
+        return (long) (seconds * 1e9);
+    }
+}

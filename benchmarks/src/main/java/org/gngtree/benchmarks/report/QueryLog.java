@@ -1,0 +1,59 @@
+package org.gngtree.benchmarks.report;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.List;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.benchmarks.load.AnswerSummary;
+import org.gngtree.benchmarks.load.Arrival;
+import org.gngtree.benchmarks.load.ProbeKind;
+import org.gngtree.benchmarks.load.QueryOutcome;
+import org.gngtree.benchmarks.load.QueryType;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one JSON line per query. {@code window} is absent for a query outside all windows, as in the warm-up. */
+public final class QueryLog {
+    private record Entry(
+            int formatVersion,
+            @Nullable String window,
+            double intendedUnixSeconds,
+            int client,
+            QueryType type,
+            ProbeKind probe,
+            double latencyMs,
+            double sendDelayMs,
+            @Nullable AnswerSummary answer,
+            QueryOutcome.@Nullable Failure error,
+            QueryRequest request) {}
+
+    private static final int FORMAT_VERSION = 1;
+
+    private QueryLog() {}
+
+    public static void writeLog(Writer writer, Instant startTime, List<Window> windows, List<QueryOutcome> outcomes)
+            throws IOException {
+        for (QueryOutcome outcome : outcomes) {
+            Arrival arrival = outcome.arrival();
+            Entry entry = new Entry(
+                    FORMAT_VERSION,
+                    windows.stream()
+                            .filter(window -> window.containsOutcome(outcome))
+                            .map(Window::name)
+                            .findFirst()
+                            .orElse(null),
+                    startTime.plusNanos(arrival.intendedNanos()).toEpochMilli() / 1e3,
+                    arrival.clientIndex(),
+                    arrival.query().type(),
+                    arrival.query().kind(),
+                    outcome.getLatencyNanos() / 1e6,
+                    outcome.getSendDelayNanos() / 1e6,
+                    outcome.answer(),
+                    outcome.failure(),
+                    arrival.query().request());
+            writer.write(ApiJson.MAPPER.writeValueAsString(entry));
+            writer.write('\n');
+        }
+    }
+}
