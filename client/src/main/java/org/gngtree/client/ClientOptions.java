@@ -24,6 +24,7 @@ public record ClientOptions(
         Duration requestTimeout,
         Duration failoverTimeout,
         Duration retryTimeout) {
+    private static final int MAX_PORT = 65_535;
 
     public ClientOptions {
         if (endpoints.isEmpty()) {
@@ -86,7 +87,11 @@ public record ClientOptions(
         try {
             URI uri = new URI(text.strip().replaceFirst("/+$", ""));
             boolean http = "http".equalsIgnoreCase(uri.getScheme()) || "https".equalsIgnoreCase(uri.getScheme());
-            if (!http || uri.getHost() == null || uri.getQuery() != null || uri.getFragment() != null) {
+            if (!http
+                    || uri.getHost() == null
+                    || uri.getPort() > MAX_PORT
+                    || uri.getQuery() != null
+                    || uri.getFragment() != null) {
                 throw new IllegalArgumentException(problem);
             }
             return uri;

@@ -31,21 +31,19 @@ final class Responses {
     private Responses() {}
 
     static <T> T parseBody(HttpResponse<byte[]> response, Class<T> type) {
-        try {
-            return MAPPER.readValue(response.body(), type);
-        } catch (JacksonException exception) {
+        T value = parseJson(response.body(), type);
+        if (value == null) {
             throw new ApiException(
                     ErrorCode.INTERNAL,
-                    response.uri() + " did not reply with a " + type.getSimpleName() + ": "
-                            + exception.getOriginalMessage(),
-                    exception);
+                    response.uri() + " did not reply with a " + type.getSimpleName() + "; is it a gngtree node?");
         }
+        return value;
     }
 
     /** Converts a response with an error status, whose body a proxy rather than a node may have written. */
     static ApiException convertError(HttpResponse<byte[]> response) {
         int status = response.statusCode();
-        Problem problem = parseProblem(response.body());
+        Problem problem = parseJson(response.body(), Problem.class);
         if (problem == null || problem.detail() == null) {
             return new ApiException(findCode(status), response.uri() + " replied with HTTP status " + status);
         }
@@ -81,9 +79,9 @@ final class Responses {
         return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     }
 
-    private static @Nullable Problem parseProblem(byte[] body) {
+    private static <T> @Nullable T parseJson(byte[] body, Class<T> type) {
         try {
-            return MAPPER.readValue(body, Problem.class);
+            return MAPPER.readValue(body, type);
         } catch (JacksonException exception) {
             return null;
         }

@@ -1,0 +1,108 @@
+package org.gngtree.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.client.FakeNode.Reply;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(50)
+class DatasetImportTest {
+    private static final int CHUNK_ROW_COUNT = 3;
+    private static final ImportRequest REQUEST = new ImportRequest(2, 0);
+    private static final Reply STORED = new Reply(200, "");
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    private final List<String> controlRequests = new CopyOnWriteArrayList<>();
+
+    /** No upload is answered until four are in flight, so a sequential import would time out. */
+    @Test
+    void uploadsChunksInParallelThroughSeveralNodes() throws IOException {
+        CountDownLatch inFlight = new CountDownLatch(4);
+        SortedMap<String, byte[]> chunks = new ConcurrentSkipListMap<>();
+        FakeNode.Handler uploadHandler = request -> {
+            inFlight.countDown();
+            inFlight.await();
+            chunks.put(request.line(), request.body());
+            return STORED;
+        };
+        addNode(uploadHandler);
+        FakeNode secondNode = addNode(uploadHandler);
+        ByteBuffer expectedBytes = ByteBuffer.allocate(20 * 2 * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+
+        try (DatasetImport upload = DatasetImport.begin(cluster.createClient(), "prints", REQUEST)) {
+            for (int rowCount : new int[] {1, 0, 11, 8}) {
+                float[] values = new float[rowCount * 2 + 1];
+                for (int index = 0; index < rowCount * 2; index++) {
+                    values[index] = expectedBytes.position();
+                    expectedBytes.putFloat(values[index]);
+                }
+                upload.addRows(values, rowCount);
+            }
+            upload.commitRows();
+        }
+
+        ByteArrayOutputStream uploadedBytes = new ByteArrayOutputStream();
+        chunks.values().forEach(uploadedBytes::writeBytes);
+        assertThat(uploadedBytes.toByteArray()).isEqualTo(expectedBytes.array());
+        assertThat(secondNode.getRequests()).isNotEmpty();
+        assertThat(controlRequests)
+                .containsExactly("POST /v1/datasets/prints/imports", "POST /v1/imports/9/commit?chunk_count=7");
+    }
+
+    @Test
+    void abortsAfterNonFiniteValue() throws IOException {
+        addNode(_ -> STORED);
+
+        try (DatasetImport upload = DatasetImport.begin(cluster.createClient(), "prints", REQUEST)) {
+            upload.addRows(new float[8], 4);
+            assertThatThrownBy(() -> upload.addRows(new float[] {0, 0, 0, Float.NaN}, 2))
+                    .hasMessageContaining("row 5");
+            assertThatThrownBy(upload::commitRows).hasMessageContaining("row 5");
+        }
+
+        assertThat(controlRequests).containsExactly("POST /v1/datasets/prints/imports", "DELETE /v1/imports/9");
+    }
+
+    @Test
+    void abortsAfterRefusedChunk() throws IOException {
+        addNode(request -> request.line().endsWith("/1") ? Reply.createError(ErrorCode.CONFLICT, "expired") : STORED);
+
+        try (DatasetImport upload = DatasetImport.begin(cluster.createClient(), "prints", REQUEST)) {
+            upload.addRows(new float[8], 4);
+            assertThatThrownBy(upload::commitRows).hasMessage("expired");
+        }
+
+        assertThat(controlRequests).containsExactly("POST /v1/datasets/prints/imports", "DELETE /v1/imports/9");
+    }
+
+    private FakeNode addNode(FakeNode.Handler uploadHandler) throws IOException {
+        return cluster.addNode(request -> {
+            if (request.line().startsWith("PUT")) {
+                return uploadHandler.handleRequest(request);
+            }
+            controlRequests.add(request.line());
+            return Reply.createSuccess(
+                    request.line().endsWith("/imports")
+                            ? new ImportSession(9, CHUNK_ROW_COUNT)
+                            : new DatasetStatus("prints", 2, 0, 2, List.of()));
+        });
+    }
+}

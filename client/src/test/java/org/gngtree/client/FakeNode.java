@@ -1,0 +1,95 @@
+package org.gngtree.client;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Problem;
+
+/** A loopback HTTP server that answers liveness probes by itself, and records and delegates all other requests. */
+final class FakeNode implements AutoCloseable {
+    private final HttpServer server;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private final Handler handler;
+    private volatile boolean paused;
+
+    /** {@code line} is the method and the undecoded target. */
+    record Request(String line, Headers headers, byte[] body) {}
+
+    record Reply(int status, String body) {
+        static Reply createSuccess(Object value) {
+            return new Reply(200, ApiJson.MAPPER.writeValueAsString(value));
+        }
+
+        static Reply createError(ErrorCode code, String detail) {
+            String name = code.name().toLowerCase(Locale.ROOT);
+            return new Reply(
+                    code.getHttpStatus(),
+                    ApiJson.MAPPER.writeValueAsString(
+                            new Problem("about:blank", name, code.getHttpStatus(), detail, name)));
+        }
+    }
+
+    interface Handler {
+        Reply handleRequest(Request request) throws InterruptedException;
+    }
+
+    FakeNode(Handler handler) throws IOException {
+        this.handler = handler;
+        server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.setExecutor(executor);
+        server.createContext("/", this::handleExchange);
+        server.start();
+    }
+
+    String getEndpoint() {
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    List<Request> getRequests() {
+        return requests;
+    }
+
+    /** From now on, accepts requests and never answers, as the kernel of a stopped process does. */
+    void pauseReplies() {
+        paused = true;
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        executor.shutdownNow();
+    }
+
+    private void handleExchange(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Request request = new Request(
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI(),
+                    exchange.getRequestHeaders(),
+                    exchange.getRequestBody().readAllBytes());
+            boolean probe = request.line().equals("GET /v1/node");
+            if (!probe) {
+                requests.add(request);
+            }
+            if (paused) {
+                Thread.sleep(Long.MAX_VALUE);
+            }
+            Reply reply = probe ? new Reply(200, "{}") : handler.handleRequest(request);
+            exchange.sendResponseHeaders(reply.status(), 0);
+            exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

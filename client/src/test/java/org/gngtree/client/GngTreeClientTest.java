@@ -1,0 +1,196 @@
+package org.gngtree.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.io.IOException;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.client.FakeNode.Reply;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(50)
+class GngTreeClientTest {
+    private static final DatasetStatus DATASET = new DatasetStatus("prints", 2, 3, 2, List.of());
+    private static final GenerateRequest GENERATE_REQUEST = new GenerateRequest(3, "uniform", 1, 2, null);
+    private static final Reply SUCCESS = Reply.createSuccess(DATASET);
+    private static final Reply NO_LEADER = Reply.createError(ErrorCode.UNAVAILABLE, "no leader");
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    @Test
+    void sendsTokenAndJsonAndIgnoresUnknownFields() throws IOException {
+        FakeNode node = cluster.addNode(
+                _ -> new Reply(
+                        200,
+                        "{\"version\": 4, \"ids\": [7], \"squared_distances\": [0.5], \"elapsed_seconds\": 0.1, \"labels\": []}"));
+
+        Answer answer = cluster.createClient(options -> options.withToken("secret"))
+                .runQuery(
+                        "a b/c?", QueryRequest.createKnn(new float[] {1, 2}, 1).withMinVersion(3L));
+
+        assertThat(answer.ids()).containsExactly(7);
+        assertThat(answer.squaredDistances()).containsExactly(0.5);
+        FakeNode.Request request = node.getRequests().getFirst();
+        assertThat(request.line()).isEqualTo("POST /v1/datasets/a%20b%2Fc%3F/query");
+        assertThat(request.headers().getFirst("Authorization")).isEqualTo("Bearer secret");
+        assertThat(request.body())
+                .asString()
+                .isEqualTo("{\"type\":\"knn\",\"vector\":[1.0,2.0],\"k\":1,\"min_version\":3}");
+    }
+
+    @Test
+    void retriesWithOneGeneratedIdempotencyKeyPerCall() throws IOException {
+        Iterator<Reply> replies = List.of(NO_LEADER, new Reply(502, "<html>"), SUCCESS, SUCCESS, SUCCESS)
+                .iterator();
+        FakeNode node = cluster.addNode(_ -> replies.next());
+        GngTreeClient client = cluster.createClient();
+
+        assertThat(client.generateDataset("prints", GENERATE_REQUEST, null)).isEqualTo(DATASET);
+        client.generateDataset("prints", GENERATE_REQUEST, null);
+        client.generateDataset("prints", GENERATE_REQUEST, "nightly");
+
+        List<String> keys = node.getRequests().stream()
+                .map(request -> request.headers().getFirst("Idempotency-Key"))
+                .toList();
+        assertThat(keys).doesNotContainNull().endsWith("nightly");
+        assertThat(keys.subList(0, 3)).containsOnly(keys.getFirst()).doesNotContain(keys.get(3));
+    }
+
+    @Test
+    void failsOverFromStoppedUnavailableAndPausedNodes() throws IOException {
+        FakeNode stopped = cluster.addNode(_ -> SUCCESS);
+        FakeNode unavailable = cluster.addNode(_ -> NO_LEADER);
+        cluster.addNode(_ -> SUCCESS).pauseReplies();
+        FakeNode healthy = cluster.addNode(_ -> SUCCESS);
+        stopped.close();
+        GngTreeClient client = cluster.createClient();
+
+        assertThat(client.generateDataset("prints", GENERATE_REQUEST, null)).isEqualTo(DATASET);
+        assertThat(client.getDataset("prints")).isEqualTo(DATASET);
+
+        assertThat(unavailable.getRequests()).hasSize(1);
+        assertThat(healthy.getRequests()).hasSize(2);
+    }
+
+    @Test
+    void waitsForSlowCallWhileTheNodeAnswersProbes() throws IOException {
+        FakeNode node = cluster.addNode(_ -> {
+            Thread.sleep(3000);
+            return SUCCESS;
+        });
+
+        cluster.createClient(options -> options.withRequestTimeout(Duration.ofMillis(100)))
+                .generateDataset("prints", GENERATE_REQUEST, null);
+
+        assertThat(node.getRequests()).hasSize(1);
+    }
+
+    @Test
+    void abandonsOrdinaryCallAfterTheRequestTimeout() throws IOException {
+        cluster.addNode(_ -> {
+            Thread.sleep(Long.MAX_VALUE);
+            return NO_LEADER;
+        });
+        cluster.addNode(_ -> SUCCESS);
+
+        assertThat(cluster.createClient(options -> options.withRequestTimeout(Duration.ofMillis(100)))
+                        .getDataset("prints"))
+                .isEqualTo(DATASET);
+    }
+
+    @Test
+    void reportsTheNodesExplanationAfterTheRetryTimeout() throws IOException {
+        FakeNode unavailable = cluster.addNode(_ -> NO_LEADER);
+        cluster.addNode(_ -> SUCCESS).close();
+
+        ApiException failure =
+                catchFailure(cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(2))));
+
+        assertThat(failure).hasMessage("no leader");
+        assertThat(unavailable.getRequests()).hasSizeBetween(2, 10);
+    }
+
+    @Test
+    void failsWithoutRetriesIfNoNodeWasEverReached() throws IOException {
+        FakeNode node = cluster.addNode(_ -> SUCCESS);
+        node.close();
+
+        assertThat(catchFailure(cluster.createClient(options -> options.withRetryTimeout(Duration.ofHours(1)))))
+                .hasMessage(node.getEndpoint() + ": cannot connect");
+    }
+
+    @Test
+    void doesNotRetryTheCallersFault() throws IOException {
+        cluster.addNode(_ -> Reply.createError(ErrorCode.NOT_FOUND, "no such dataset"));
+        FakeNode other = cluster.addNode(_ -> SUCCESS);
+
+        ApiException failure = catchFailure(cluster.createClient());
+
+        assertThat(failure).hasMessage("no such dataset");
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(other.getRequests()).isEmpty();
+    }
+
+    @Test
+    void singleAttemptModeReportsEachFailureAndMovesOn() throws IOException {
+        cluster.addNode(_ -> SUCCESS).pauseReplies();
+        FakeNode unavailable = cluster.addNode(_ -> NO_LEADER);
+        cluster.addNode(_ -> SUCCESS);
+        GngTreeClient client = cluster.createClient(options -> options.withSingleAttempt(Duration.ofSeconds(2)));
+
+        assertThat(catchFailure(client)).hasCauseInstanceOf(HttpTimeoutException.class);
+        assertThat(catchFailure(client)).hasNoCause().hasMessage("no leader");
+        assertThat(client.getDataset("prints")).isEqualTo(DATASET);
+        assertThat(unavailable.getRequests()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<html>welcome</html>", "", "null"})
+    void reportsReplyOfAnotherKindOfServer(String body) throws IOException {
+        cluster.addNode(_ -> new Reply(200, body));
+
+        assertThat(catchFailure(cluster.createClient())).hasMessageContaining("did not reply with a DatasetStatus");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "127.0.0.1:7400",
+                "ftp://127.0.0.1",
+                "http://",
+                "http://127.0.0.1?x",
+                "http://127.0.0.1:99999",
+                ""
+            })
+    void refusesInvalidEndpoints(String endpoint) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClientOptions.create(List.of(endpoint)))
+                .withMessageContaining("http://HOST:PORT");
+    }
+
+    @Test
+    void keepsTheTokenOutOfTheOptionsText() {
+        assertThat(ClientOptions.create(List.of("http://127.0.0.1:7400/")).withToken("secret"))
+                .hasToString("ClientOptions[http://127.0.0.1:7400]");
+    }
+
+    private static ApiException catchFailure(ClusterApi client) {
+        return catchThrowableOfType(ApiException.class, () -> client.getDataset("prints"));
+    }
+}
