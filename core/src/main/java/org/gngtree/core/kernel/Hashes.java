@@ -16,10 +16,6 @@ public final class Hashes {
 
     /** Hashes the bits of the row at {@code values[offset]}. A change of any one value changes the result. */
     public static long hashRow(float[] values, int offset, int dimension) {
-        long sum = 0;
-        for (int axis = 0; axis < dimension; axis++) {
-            sum += combine(axis, Float.floatToRawIntBits(values[offset + axis]));
-        }
-        return sum;
+        return Kernels.SELECTED.hashRow(values, offset, dimension);
     }
 }

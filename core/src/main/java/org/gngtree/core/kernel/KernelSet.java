@@ -33,4 +33,13 @@ interface KernelSet {
 
     /** See {@link Kernels#extendBounds}. */
     void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper);
+
+    /**
+     * Mixes each value's bits with its axis key by a 32-bit bijection. Returns the wrapping sum of the mixed values in the
+     * high half, and their sum weighted by the axis keys in the low half.
+     */
+    long hashRow(float[] values, int offset, int dimension);
+
+    /** See {@link Kernels#swapRows}. */
+    void swapRows(float[] values, int firstOffset, int secondOffset, int dimension);
 }

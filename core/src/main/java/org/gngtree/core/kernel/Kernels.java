@@ -1,5 +1,7 @@
 package org.gngtree.core.kernel;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /**
  * Selects the SIMD or the scalar kernels once per JVM. Both give the same bits.
  *
@@ -12,7 +14,9 @@ public final class Kernels {
 
     static final KernelSet SELECTED = selectKernels();
 
-    private Kernels() {}
+    private static final AtomicBoolean WARM_UP_STARTED = new AtomicBoolean();
+
+private Kernels() {}
 
     private static KernelSet selectKernels() {
         boolean simdEnabled = !"scalar".equals(System.getProperty("gngtree.kernels"))
@@ -25,8 +29,12 @@ public final class Kernels {
         return SELECTED.getName();
     }
 
-    /** Runs the kernels until the JIT compiler has optimized them; before that, Vector API code is far slower. */
-    public static void warmUp() {}
+    /** Runs the kernels until the JIT compiler has optimized them; before that, Vector API code is far slower. Only the first call does work. */
+    public static void warmUp() {
+        if (!WARM_UP_STARTED.getAndSet(true)) {
+            KernelWarmUp.runKernels();
+        }
+    }
 
     /**
      * Adds {@code round((row - centre) * scale)}, saturated at {@link #MAX_RESIDUAL}, to {@code sums}.
@@ -38,5 +46,10 @@ public final class Kernels {
     /** Extends {@code lower} and {@code upper} to contain the given rows of the row-major {@code values}. */
     public static void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
         SELECTED.extendBounds(values, firstRow, rowCount, lower, upper);
+    }
+
+    /** Exchanges the rows that start at the two offsets, which are equal or at least {@code dimension} apart. */
+    public static void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
+        SELECTED.swapRows(values, firstOffset, secondOffset, dimension);
     }
 }

@@ -1,7 +1,17 @@
 package org.gngtree.core.kernel;
 
+import java.util.stream.IntStream;
+import org.gngtree.core.data.RowBlock;
+
 /** The kernels in plain Java. They define the results that {@link SimdKernels} reproduces. */
 final class ScalarKernels implements KernelSet {
+    /** One odd pseudo-random constant per axis for {@link #hashRow}. */
+    static final int[] AXIS_KEYS = IntStream.range(0, RowBlock.MAX_DIMENSION).map(axis -> (int) Hashes.combine(0, axis) | 1).toArray();
+
+    // The multipliers of the MurmurHash3 finalizer.
+    static final int FIRST_MULTIPLIER = 0x85EBCA6B;
+    static final int SECOND_MULTIPLIER = 0xC2B2AE35;
+
     @Override
     public String getName() {
         return "scalar";
@@ -81,6 +91,37 @@ final class ScalarKernels implements KernelSet {
                 lower[axis] = Math.min(lower[axis], values[row * dimension + axis]);
                 upper[axis] = Math.max(upper[axis], values[row * dimension + axis]);
             }
+        }
+    }
+
+    @Override
+    public long hashRow(float[] values, int offset, int dimension) {
+        return finishRowHash(0, values, offset, dimension, 0, 0);
+    }
+
+    /** Adds the axes from {@code firstAxis} to the two sums of the earlier axes. */
+    static long finishRowHash(int firstAxis, float[] values, int offset, int dimension, int sum, int weightedSum) {
+        for (int axis = firstAxis; axis < dimension; axis++) {
+            int bits = Float.floatToRawIntBits(values[offset + axis]) ^ AXIS_KEYS[axis];
+            bits = (bits ^ (bits >>> 16)) * FIRST_MULTIPLIER;
+            bits = (bits ^ (bits >>> 13)) * SECOND_MULTIPLIER;
+            bits ^= bits >>> 16;
+            sum += bits;
+            weightedSum += bits * AXIS_KEYS[axis];
+        }
+        return ((long) sum << Integer.SIZE) | Integer.toUnsignedLong(weightedSum);
+    }
+
+    @Override
+    public void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
+        swapRowsFrom(0, values, firstOffset, secondOffset, dimension);
+    }
+
+    static void swapRowsFrom(int firstAxis, float[] values, int firstOffset, int secondOffset, int dimension) {
+        for (int axis = firstAxis; axis < dimension; axis++) {
+            float first = values[firstOffset + axis];
+            values[firstOffset + axis] = values[secondOffset + axis];
+            values[secondOffset + axis] = first;
         }
     }
 }

@@ -135,4 +135,32 @@ final class SimdKernels implements KernelSet {
         }
         ScalarKernels.extendBoundsFrom(vectorEnd, values, firstRow, rowCount, lower, upper);
     }
+
+    @Override
+    public long hashRow(float[] values, int offset, int dimension) {
+        int vectorEnd = FLOATS.loopBound(dimension);
+        IntVector sums = IntVector.zero(INTS);
+        IntVector weightedSums = sums;
+        for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
+            IntVector keys = IntVector.fromArray(INTS, ScalarKernels.AXIS_KEYS, axis);
+            IntVector bits = FloatVector.fromArray(FLOATS, values, offset + axis).reinterpretAsInts().lanewise(VectorOperators.XOR, keys);
+            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 16)).mul(ScalarKernels.FIRST_MULTIPLIER);
+            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 13)).mul(ScalarKernels.SECOND_MULTIPLIER);
+            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 16));
+            sums = sums.add(bits);
+            weightedSums = weightedSums.add(bits.mul(keys));
+        }
+        return ScalarKernels.finishRowHash(vectorEnd, values, offset, dimension, sums.reduceLanes(VectorOperators.ADD), weightedSums.reduceLanes(VectorOperators.ADD));
+    }
+
+    @Override
+    public void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
+        int vectorEnd = FLOATS.loopBound(dimension);
+        for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
+            FloatVector first = FloatVector.fromArray(FLOATS, values, firstOffset + axis);
+            FloatVector.fromArray(FLOATS, values, secondOffset + axis).intoArray(values, firstOffset + axis);
+            first.intoArray(values, secondOffset + axis);
+        }
+        ScalarKernels.swapRowsFrom(vectorEnd, values, firstOffset, secondOffset, dimension);
+    }
 }

@@ -2,68 +2,88 @@ package org.gngtree.core.tree;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.NodeSpec;
-import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
 
 /**
  * Builds the tree below one node from all of its rows, on the calling thread. The rows are partitioned in place, so
- * the additional memory is about 16 bytes per row.
+ * the additional memory is about 12 bytes per row.
  */
 public final class SubtreeBuilder {
     private final TreeParameters parameters;
     private final RowBlock rows;
+    private final RowPartitioner partitioner;
 
     private SubtreeBuilder(TreeParameters parameters, RowBlock rows) {
         this.parameters = parameters;
         this.rows = rows;
+        this.partitioner = new RowPartitioner(rows);
     }
 
     /**
      * Builds the subtree of {@code spec}. The result does not depend on the order of {@code rows}.
      *
      * @param rows reordered in place and referenced by the result, so the caller must not modify the block afterwards
-     * @throws IllegalArgumentException if the row count or the id range differs from {@code spec}, or an id repeats
+     * @throws IllegalArgumentException if the row count or the id range differs from {@code spec}, or a row repeats
      */
     public static Subtree build(TreeParameters parameters, NodeSpec spec, RowBlock rows) {
         int rowCount = rows.getRowCount();
         if (rowCount == 0 || rowCount != spec.rowCount()) {
-            throw new IllegalArgumentException("a subtree needs at least one row and the " + spec.rowCount()
-                    + " rows of its spec, got " + rowCount);
-        }
-        RowOrder.sortById(rows, spec);
-        long[] ids = rows.getIds();
-        if (RowOrder.findDescent(rows) != rowCount || ids[0] != spec.minId() || ids[rowCount - 1] != spec.maxId()) {
             throw new IllegalArgumentException(
-                    "row ids must be distinct, with minimum " + spec.minId() + " and maximum " + spec.maxId());
+                    "a subtree needs at least one row and the " + spec.rowCount() + " rows of its spec, got " + rowCount);
         }
-        return new Subtree(new SubtreeBuilder(parameters, rows).buildNode(0, spec, 0), rows);
+        SubtreeBuilder builder = new SubtreeBuilder(parameters, rows);
+        IdRange range = builder.findIdRange(0, rowCount);
+        if (range.minId() != spec.minId() || range.maxId() != spec.maxId()) {
+            throw new IllegalArgumentException("row ids span " + range.minId() + " to " + range.maxId() + ", expected "
+                    + spec.minId() + " to " + spec.maxId());
+        }
+        return new Subtree(builder.buildNode(0, spec, 0), rows);
     }
 
-    /** Builds the node whose rows start at {@code firstRow} and are in id order. */
     private TreeNode buildNode(int childIndex, NodeSpec spec, int firstRow) {
         int rowCount = (int) spec.rowCount();
-        if (rowCount <= parameters.leafSize()) {
-            return TreeNode.createLeaf(childIndex, rows, firstRow, rowCount);
+        if (rowCount <= parameters.leafSize() || spec.minId() == spec.maxId()) {
+            return buildLeaf(childIndex, spec, firstRow);
         }
         Splitter splitter = GngState.train(parameters, spec, rows, firstRow, rowCount);
-        int[] childIndexes = new int[rowCount];
-        splitter.assignRows(rows, IntStream.range(firstRow, firstRow + rowCount).toArray(), 0, rowCount, childIndexes);
-        RowGroups groups = RowGroups.sort(childIndexes, splitter.getChildCount(), firstRow);
-        RowOrder.permute(rows, firstRow, groups.getRowIndexes());
+        int[] starts = partitioner.partition(firstRow, splitter.assignRows(rows, firstRow, rowCount), splitter.getChildCount());
         List<TreeNode> children = new ArrayList<>();
         for (int child = 0; child < splitter.getChildCount(); child++) {
-            int start = firstRow + groups.getStart(child);
-            int end = firstRow + groups.getStart(child + 1);
-            if (start < end) {
-                NodeSpec childSpec = spec.createChild(child, end - start, rows.getIds()[start], rows.getIds()[end - 1]);
-                children.add(buildNode(child, childSpec, start));
+            if (starts[child] < starts[child + 1]) {
+                IdRange range = findIdRange(starts[child], starts[child + 1]);
+                NodeSpec childSpec = spec.createChild(child, starts[child + 1] - starts[child], range.minId(), range.maxId());
+                children.add(buildNode(child, childSpec, starts[child]));
             }
         }
         return TreeNode.createInnerNode(childIndex, splitter, children);
     }
+
+    private TreeNode buildLeaf(int childIndex, NodeSpec spec, int firstRow) {
+        int rowCount = (int) spec.rowCount();
+        partitioner.sortById(firstRow, spec);
+        long[] ids = rows.getIds();
+        for (int row = firstRow + 1; row < firstRow + rowCount; row++) {
+            if (ids[row] == ids[row - 1]) {
+                throw new IllegalArgumentException("row id " + ids[row] + " occurs more than once");
+            }
+        }
+        return TreeNode.createLeaf(childIndex, rows, firstRow, rowCount);
+    }
+
+    private IdRange findIdRange(int startRow, int endRow) {
+        long[] ids = rows.getIds();
+        long minId = Long.MAX_VALUE;
+        long maxId = Long.MIN_VALUE;
+        for (int row = startRow; row < endRow; row++) {
+            minId = Math.min(minId, ids[row]);
+            maxId = Math.max(maxId, ids[row]);
+        }
+        return new IdRange(minId, maxId);
+    }
+
+    private record IdRange(long minId, long maxId) {}
 }
