@@ -18,13 +18,18 @@ final class KernelWarmUp {
             values[index] = random.nextFloat();
         }
         NearestCentreFinder[] finders = new NearestCentreFinder[CentreSet.MAX_CENTRE_COUNT - 1];
-        Arrays.setAll(finders, index -> new NearestCentreFinder(new CentreSet(Arrays.copyOf(values, (index + 2) * DIMENSION), DIMENSION)));
-        int[] rowIndexes = IntStream.range(CentreSet.MAX_CENTRE_COUNT, values.length / DIMENSION).toArray();
+        Arrays.setAll(
+                finders,
+                index -> new NearestCentreFinder(
+                        new CentreSet(Arrays.copyOf(values, (index + 2) * DIMENSION), DIMENSION)));
+        int[] rowIndexes = IntStream.range(CentreSet.MAX_CENTRE_COUNT, values.length / DIMENSION)
+                .toArray();
         float[] lower = new float[DIMENSION];
         float[] upper = new float[DIMENSION];
         int[] sums = new int[DIMENSION];
         for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-            finders[iteration % finders.length].matchRows(values, rowIndexes, 0, 1 + iteration % rowIndexes.length, iteration % 3 == 0);
+            finders[iteration % finders.length].matchRows(
+                    values, rowIndexes, 0, 1 + iteration % rowIndexes.length, iteration % 3 == 0);
             Kernels.addResiduals(values, 0, lower, 1, sums);
             Kernels.extendBounds(values, 0, 1 + iteration % rowIndexes.length, lower, upper);
             Kernels.swapRows(values, 0, DIMENSION, DIMENSION);

@@ -16,7 +16,7 @@ public final class Kernels {
 
     private static final AtomicBoolean WARM_UP_STARTED = new AtomicBoolean();
 
-private Kernels() {}
+    private Kernels() {}
 
     private static KernelSet selectKernels() {
         boolean simdEnabled = !"scalar".equals(System.getProperty("gngtree.kernels"))

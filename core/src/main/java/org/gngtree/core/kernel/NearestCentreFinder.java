@@ -15,7 +15,7 @@ public final class NearestCentreFinder {
     public static final int GROUP_SIZE = KernelSet.GROUP_SIZE;
 
     private static final int FLOATS_PER_CACHE_LINE = 16;
-private static final int STRIDE = CentreSet.MAX_CENTRE_COUNT;
+    private static final int STRIDE = CentreSet.MAX_CENTRE_COUNT;
     private static final int MIN_ACCURATE_KEY = Float.floatToRawIntBits(0x1p-100f);
     private static final int MAX_ACCURATE_KEY = Float.floatToRawIntBits(0x1p120f);
 
@@ -29,10 +29,10 @@ private static final int STRIDE = CentreSet.MAX_CENTRE_COUNT;
     private final double[] secondDistances = new double[GROUP_SIZE];
 
     /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchRows}. */
-@SuppressWarnings("UnusedVariable")
+    @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
-public NearestCentreFinder(CentreSet centres) {
+    public NearestCentreFinder(CentreSet centres) {
         this.centres = centres;
     }
 
@@ -47,7 +47,7 @@ public NearestCentreFinder(CentreSet centres) {
             rowOffsets[slot] = rowIndexes[start + Math.min(slot, rowCount - 1)] * centres.getDimension();
         }
         prefetchRows(values);
-Kernels.SELECTED.computeDistances(values, rowOffsets, centres, distances);
+        Kernels.SELECTED.computeDistances(values, rowOffsets, centres, distances);
         int centreCount = centres.getCentreCount();
         for (int slot = 0; slot < rowCount; slot++) {
             int key = Kernels.SELECTED.findMinimumKey(distances, slot * STRIDE, centreCount, -1);

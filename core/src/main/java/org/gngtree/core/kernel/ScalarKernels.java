@@ -6,7 +6,9 @@ import org.gngtree.core.data.RowBlock;
 /** The kernels in plain Java. They define the results that {@link SimdKernels} reproduces. */
 final class ScalarKernels implements KernelSet {
     /** One odd pseudo-random constant per axis for {@link #hashRow}. */
-    static final int[] AXIS_KEYS = IntStream.range(0, RowBlock.MAX_DIMENSION).map(axis -> (int) Hashes.combine(0, axis) | 1).toArray();
+    static final int[] AXIS_KEYS = IntStream.range(0, RowBlock.MAX_DIMENSION)
+            .map(axis -> (int) Hashes.combine(0, axis) | 1)
+            .toArray();
 
     // The multipliers of the MurmurHash3 finalizer.
     static final int FIRST_MULTIPLIER = 0x85EBCA6B;

@@ -143,14 +143,24 @@ final class SimdKernels implements KernelSet {
         IntVector weightedSums = sums;
         for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
             IntVector keys = IntVector.fromArray(INTS, ScalarKernels.AXIS_KEYS, axis);
-            IntVector bits = FloatVector.fromArray(FLOATS, values, offset + axis).reinterpretAsInts().lanewise(VectorOperators.XOR, keys);
-            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 16)).mul(ScalarKernels.FIRST_MULTIPLIER);
-            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 13)).mul(ScalarKernels.SECOND_MULTIPLIER);
+            IntVector bits = FloatVector.fromArray(FLOATS, values, offset + axis)
+                    .reinterpretAsInts()
+                    .lanewise(VectorOperators.XOR, keys);
+            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 16))
+                    .mul(ScalarKernels.FIRST_MULTIPLIER);
+            bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 13))
+                    .mul(ScalarKernels.SECOND_MULTIPLIER);
             bits = bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.LSHR, 16));
             sums = sums.add(bits);
             weightedSums = weightedSums.add(bits.mul(keys));
         }
-        return ScalarKernels.finishRowHash(vectorEnd, values, offset, dimension, sums.reduceLanes(VectorOperators.ADD), weightedSums.reduceLanes(VectorOperators.ADD));
+        return ScalarKernels.finishRowHash(
+                vectorEnd,
+                values,
+                offset,
+                dimension,
+                sums.reduceLanes(VectorOperators.ADD),
+                weightedSums.reduceLanes(VectorOperators.ADD));
     }
 
     @Override

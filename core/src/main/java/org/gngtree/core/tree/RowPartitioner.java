@@ -1,11 +1,10 @@
 package org.gngtree.core.tree;
 
-import org.gngtree.core.kernel.Kernels;
-
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.kernel.Kernels;
 
 /** Reorders consecutive rows of one block in place. Holds scratch space, so is not thread-safe. */
 final class RowPartitioner {

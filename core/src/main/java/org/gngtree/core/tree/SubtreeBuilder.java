@@ -32,8 +32,8 @@ public final class SubtreeBuilder {
     public static Subtree build(TreeParameters parameters, NodeSpec spec, RowBlock rows) {
         int rowCount = rows.getRowCount();
         if (rowCount == 0 || rowCount != spec.rowCount()) {
-            throw new IllegalArgumentException(
-                    "a subtree needs at least one row and the " + spec.rowCount() + " rows of its spec, got " + rowCount);
+            throw new IllegalArgumentException("a subtree needs at least one row and the " + spec.rowCount()
+                    + " rows of its spec, got " + rowCount);
         }
         SubtreeBuilder builder = new SubtreeBuilder(parameters, rows);
         IdRange range = builder.findIdRange(0, rowCount);
@@ -50,12 +50,14 @@ public final class SubtreeBuilder {
             return buildLeaf(childIndex, spec, firstRow);
         }
         Splitter splitter = GngState.train(parameters, spec, rows, firstRow, rowCount);
-        int[] starts = partitioner.partition(firstRow, splitter.assignRows(rows, firstRow, rowCount), splitter.getChildCount());
+        int[] starts = partitioner.partition(
+                firstRow, splitter.assignRows(rows, firstRow, rowCount), splitter.getChildCount());
         List<TreeNode> children = new ArrayList<>();
         for (int child = 0; child < splitter.getChildCount(); child++) {
             if (starts[child] < starts[child + 1]) {
                 IdRange range = findIdRange(starts[child], starts[child + 1]);
-                NodeSpec childSpec = spec.createChild(child, starts[child + 1] - starts[child], range.minId(), range.maxId());
+                NodeSpec childSpec =
+                        spec.createChild(child, starts[child + 1] - starts[child], range.minId(), range.maxId());
                 children.add(buildNode(child, childSpec, starts[child]));
             }
         }

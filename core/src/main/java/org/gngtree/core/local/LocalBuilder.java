@@ -1,0 +1,114 @@
+package org.gngtree.core.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowSource;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.shard.LocalIndex;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.core.tree.UpperTree;
+
+/**
+ * Builds an index in one process, with the upper tree, shard plan and file formats of a cluster build. The tree digest
+ * therefore equals that of any cluster build of the same rows and parameters.
+ */
+public final class LocalBuilder {
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    private final UpperTree tree;
+    private final ShardPlan plan;
+    private final ShardRowStore store;
+    private final Path directory;
+
+    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory) {
+        this.tree = tree;
+        this.plan = ShardPlan.pack(tree, shardRowCount);
+        this.store = new ShardRowStore(tree, plan, directory);
+        this.directory = directory;
+    }
+
+    /**
+     * Builds the index of {@code source}. It appears in {@code outputDirectory} completely or not at all.
+     *
+     * @param outputDirectory must be absent or empty
+     * @param memoryBytes the heap that the build may use; larger input is read once per pass and spilled to disk
+     */
+    public static LocalBuildResult build(
+            RowSource source, TreeParameters parameters, Path outputDirectory, int threadCount, long memoryBytes)
+            throws IOException {
+        if (threadCount < 1) {
+            throw new IllegalArgumentException("thread count must be at least 1, got " + threadCount);
+        }
+        long rowCount = source.getRowCount();
+        BuildLimits limits = BuildLimits.compute(rowCount, source.getDimension(), threadCount, memoryBytes);
+        try (StagingDirectory staging = new StagingDirectory(outputDirectory);
+                TaskPool pool = new TaskPool(threadCount)) {
+            Kernels.warmUp();
+            long startNanos = System.nanoTime();
+            InputScanner input = new InputScanner(source, limits);
+            UpperTree root = UpperTree.createRoot(
+                    parameters, source.getDimension(), rowCount, 0, rowCount - 1, limits.subtreeRowLimit());
+            UpperTree tree = new UpperTreeBuilder(input, pool, limits).growTree(root);
+            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath());
+            builder.store.addInput(input, pool);
+            long shardStartNanos = System.nanoTime();
+            long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();
+            List<ShardResult> shards = pool.mapAll(builder.store.getShards(), builder::buildShard);
+            double shardNanos = (System.nanoTime() - shardStartNanos) * computeConstructionShare(shards);
+            Manifest manifest = builder.writeManifest(limits.shardRowCount(), shards);
+            staging.publish();
+            return new LocalBuildResult(
+                    manifest.getTreeDigest(),
+                    rowCount,
+                    manifest.getLeafCount(),
+                    shards.stream().mapToDouble(ShardResult::squaredError).sum() / Math.max(1, rowCount),
+                    (upperNanos + shardNanos) / NANOS_PER_SECOND);
+        }
+    }
+
+    private ShardResult buildShard(int shard) throws IOException {
+        long startNanos = System.nanoTime();
+        List<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
+        int[] labels = plan.getLabels(shard);
+        List<Subtree> subtrees = new ArrayList<>();
+        for (int index = 0; index < labels.length; index++) {
+            subtrees.add(
+                    SubtreeBuilder.build(tree.getParameters(), tree.getSpec(labels[index]), subtreeRows.get(index)));
+        }
+        long constructionNanos = System.nanoTime() - startNanos;
+        ShardSummary summary = StagingDirectory.writeDurably(
+                LocalIndex.getShardPath(directory, shard),
+                output -> ShardWriter.write(output, LocalIndex.INSTANCE_ID, subtrees));
+        double squaredError =
+                subtrees.stream().mapToDouble(Subtree::computeSquaredError).sum();
+        return new ShardResult(summary, squaredError, constructionNanos, System.nanoTime() - startNanos);
+    }
+
+    /** Threads construct and write shards concurrently, so the wall time is divided in the ratio of their own times. */
+    private static double computeConstructionShare(List<ShardResult> shards) {
+        double constructionNanos =
+                shards.stream().mapToLong(ShardResult::constructionNanos).sum();
+        return constructionNanos
+                / Math.max(1, shards.stream().mapToLong(ShardResult::totalNanos).sum());
+    }
+
+    private Manifest writeManifest(long shardRowCount, List<ShardResult> shards) throws IOException {
+        Manifest manifest = Manifest.create(
+                tree, shardRowCount, shards.stream().map(ShardResult::summary).toList());
+        return StagingDirectory.writeDurably(LocalIndex.getManifestPath(directory), output -> {
+            output.write(manifest.toBytes());
+            return manifest;
+        });
+    }
+
+    private record ShardResult(ShardSummary summary, double squaredError, long constructionNanos, long totalNanos) {}
+}

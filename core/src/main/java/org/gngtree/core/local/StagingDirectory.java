@@ -1,0 +1,79 @@
+package org.gngtree.core.local;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A temporary sibling of the output directory, which becomes the output in one rename or is deleted on close. */
+final class StagingDirectory implements Closeable {
+    private final Path outputDirectory;
+    private final Path path;
+
+    /** Fails unless {@code outputDirectory} is absent or an empty directory. */
+    StagingDirectory(Path outputDirectory) throws IOException {
+        boolean exists = Files.exists(outputDirectory);
+        if (exists
+                && !(Files.isDirectory(outputDirectory)
+                        && listFiles(outputDirectory).isEmpty())) {
+            throw new IOException("output " + outputDirectory + " already exists and is not an empty directory");
+        }
+        this.outputDirectory = exists
+                ? outputDirectory.toRealPath()
+                : outputDirectory.toAbsolutePath().normalize();
+        Path parent = Files.createDirectories(this.outputDirectory.getParent());
+        this.path = Files.createTempDirectory(parent, "." + this.outputDirectory.getFileName() + "-tmp-");
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    /** Creates {@code file}, passes it to {@code writer} and forces it to disk. */
+    static <R> R writeDurably(Path file, TaskPool.Task<OutputStream, R> writer) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 18);
+            R result = writer.apply(output);
+            output.flush();
+            channel.force(true);
+            return result;
+        }
+    }
+
+    /** Renames this directory to the output directory. The rename fails if that has become non-empty. */
+    void publish() throws IOException {
+        forceDirectory(path);
+        Files.move(path, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
+        forceDirectory(path.resolveSibling("."));
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (Files.exists(path)) {
+            for (Path file : listFiles(path)) {
+                Files.delete(file);
+            }
+            Files.delete(path);
+        }
+    }
+}
