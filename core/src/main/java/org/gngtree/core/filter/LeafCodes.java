@@ -61,7 +61,7 @@ public final class LeafCodes {
             int stride = Math.min(BLOCK_ROW_COUNT, rowCount - blockStart);
             int offset = codeOffset + blockStart * pairCount + row - blockStart;
             for (int pair = 0; pair < pairCount; pair++, offset += stride) {
-                long codePairs = packedCodes[2 * pair] | packedCodes[2 * pair + 1] << CODE_BITS;
+                long codePairs = packedCodes[2 * pair] | (packedCodes[2 * pair + 1] << CODE_BITS);
                 if (groupSize == Long.BYTES) {
                     output.putLong(offset, codePairs);
                 } else {

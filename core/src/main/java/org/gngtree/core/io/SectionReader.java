@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.kernel.Hashes;
 
 /** Reads the sections of a file in the order in which {@link SectionWriter} wrote them. Not thread-safe. */
 public final class SectionReader {
@@ -13,7 +14,7 @@ public final class SectionReader {
 
     private final ByteSource source;
     private final long fileSize;
-    private final long salt;
+    private long salt;
     private long position;
 
     /** Checks that the file starts with {@code expectedHeader}. */
@@ -31,6 +32,11 @@ public final class SectionReader {
             source.readFully(
                     position + offset, ByteBuffer.wrap(destination, offset, Math.min(MAX_READ_SIZE, length - offset)));
         }
+    }
+
+    /** See {@link SectionWriter#extendSalt}. */
+    public void extendSalt(long key) {
+        salt = Hashes.combine(salt, key);
     }
 
     /** Returns the verified payload of the next frame. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.kernel.Hashes;
 
 /** Writes a file as a header followed by checksummed sections. {@link SectionReader} reads it. Not thread-safe. */
 public final class SectionWriter {
@@ -11,7 +12,7 @@ public final class SectionWriter {
     private static final int WRITE_SIZE = 128 * 1024;
 
     private final OutputStream output;
-    private final long salt;
+    private long salt;
     private long position;
 
     /** Writes the header. The caller flushes and closes {@code output}. */
@@ -19,6 +20,11 @@ public final class SectionWriter {
         this.output = output;
         this.salt = header.computeSalt();
         writeBytes(header.toBytes());
+    }
+
+    /** Binds all later checksums to {@code key}, for files whose instance id does not determine their content. */
+    public void extendSalt(long key) {
+        salt = Hashes.combine(salt, key);
     }
 
     /** Writes a section that is read as a whole: int32 size, its complement, the payload and its salted CRC32C. */

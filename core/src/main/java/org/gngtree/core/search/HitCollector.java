@@ -50,7 +50,7 @@ final class HitCollector {
 
     /** Returns the squared distance above which every row is rejected. It never increases. */
     double getDistanceLimit() {
-        return query instanceof Query.Knn && heap.getSize() == maxHitCount ? heap.getMaxDistance() : maxDistance;
+        return (query instanceof Query.Knn && heap.getSize() == maxHitCount) ? heap.getMaxDistance() : maxDistance;
     }
 
     Hits toHits() {

@@ -81,7 +81,7 @@ final class HitHeap {
     }
 
     private boolean precedesHit(long id, double distance, long otherId, double otherDistance) {
-        return orderedByDistance && distance != otherDistance ? distance < otherDistance : id < otherId;
+        return (orderedByDistance && distance != otherDistance) ? distance < otherDistance : id < otherId;
     }
 
     private void setHit(int index, long id, double distance) {

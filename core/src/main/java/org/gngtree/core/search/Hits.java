@@ -26,7 +26,7 @@ public record Hits(long[] ids, double @Nullable [] squaredDistances) {
 
     /** Returns the squared distance above which no further row can enter the answer to a kNN query, or +infinity. */
     public double getBound(Query query) {
-        return query instanceof Query.Knn knn && squaredDistances != null && ids.length >= knn.k()
+        return (query instanceof Query.Knn knn && squaredDistances != null && ids.length >= knn.k())
                 ? squaredDistances[knn.k() - 1]
                 : Double.POSITIVE_INFINITY;
     }

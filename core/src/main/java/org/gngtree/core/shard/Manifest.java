@@ -63,6 +63,8 @@ public final class Manifest {
     }
 
     /**
+     * Creates the manifest of a complete upper tree.
+     *
      * @param summaries one for each shard of {@code ShardPlan.pack(upperTree, targetRowCount)}, in order
      * @throws IllegalArgumentException if a subtree's row count differs from the upper tree's
      */

@@ -50,6 +50,7 @@ public final class Shard implements Closeable {
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
         int subtreeCount = shape.getInt();
+        reader.extendSalt(shape.getLong());
         List<StoredSubtree> subtrees = new ArrayList<>();
         while (subtrees.size() < subtreeCount) {
             subtrees.add(new StoredSubtree(source, reader, dimension, residentCodes));

@@ -47,7 +47,7 @@ public record ShardNode(
     /** Returns the first row after {@code row} that does not repeat its predecessor. Rows are relative to this leaf. */
     public int findRepeatEnd(int row) {
         int end = row + 1;
-        while (end < rowCount && (getRepeatMask(end / Long.SIZE) >>> (end % Long.SIZE) & 1) != 0) {
+        while (end < rowCount && ((getRepeatMask(end / Long.SIZE) >>> (end % Long.SIZE)) & 1) != 0) {
             end++;
         }
         return end;

@@ -9,6 +9,7 @@ import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
@@ -20,7 +21,7 @@ public final class ShardWriter {
     private ShardWriter() {}
 
     /**
-     * Writes the header and a frame with int32 dimension and int32 subtree count. For each subtree there follow a frame of
+     * Writes the header and a frame with int32 dimension, int32 subtree count and an int64 hash of the content, which salts the later checksums: an open shard that is overwritten with another valid shard then fails them. For each subtree there follow a frame of
      * {@link ShardNode}s, the {@link RowFormat} records, the {@link LeafCodes} and a frame with the inner nodes' splitters
      * in depth-first order. A frame with the summary ends the file.
      *
@@ -32,10 +33,15 @@ public final class ShardWriter {
             throws IOException {
         int dimension = subtrees.getFirst().rows().getDimension();
         SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
-        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES)
+        long contentKey = subtrees.stream()
+                .mapToLong(subtree -> Buffers.wrap(subtree.root().hash()).getLong())
+                .reduce(0, Hashes::combine);
+        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES + Long.BYTES)
                 .putInt(dimension)
                 .putInt(subtrees.size())
+                .putLong(contentKey)
                 .array());
+        writer.extendSalt(contentKey);
         List<SubtreeSummary> summaries = new ArrayList<>();
         long rowChecksum = 0;
         for (Subtree subtree : subtrees) {

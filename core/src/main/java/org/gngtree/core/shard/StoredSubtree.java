@@ -46,7 +46,7 @@ public final class StoredSubtree {
             return new CodeSlice(residentCodes, getCodeOffset(leaf), 0);
         }
         int size = getCodeSize(leaf);
-        CodeSlice slice = previous != null && previous.writableSize >= size
+        CodeSlice slice = (previous != null && previous.writableSize >= size)
                 ? previous
                 : new CodeSlice(LeafCodes.allocateCodes(size), 0, size);
         SectionReader.readBytes(source, codePosition + getCodeOffset(leaf), slice.codes, size);

@@ -1,0 +1,88 @@
+package org.gngtree.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.TestIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Exact answers would survive a filter that keeps everything, so these tests count the bytes that a search reads. */
+class SearchPruningTest {
+    private static final int ROW_COUNT = 60_000;
+    private static final int DIMENSION = 32;
+    private static final long ROW_BYTES = (long) ROW_COUNT * DIMENSION * Float.BYTES;
+
+    private long readByteCount;
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLUSTERS", "IDENTICAL", "MOSTLY_IDENTICAL", "DENORMAL", "HUGE"})
+    void knnReadsASmallFractionOfTheRows(InputKind kind) throws IOException {
+        RowBlock rows = TestIndex.generateRows(kind, ROW_COUNT, DIMENSION);
+        float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
+        vector[0] *= 1.001f;
+        assertThat(countReadBytes(rows, new Query.Knn(vector, kind.name().endsWith("IDENTICAL") ? 100 : 1)))
+                .isLessThan(ROW_BYTES / 10);
+    }
+
+    @Test
+    void pageOfALargeRangeReadsASmallFractionOfTheRows() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.IDENTICAL, ROW_COUNT, DIMENSION);
+        assertThat(countReadBytes(rows, new Query.Radius(new float[DIMENSION], 100, 30_000, 100)))
+                .isLessThan(ROW_BYTES / 10);
+    }
+
+    @Test
+    void routerOmitsDistantShardsAndStartsWithTheNearest() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 10_000, DIMENSION);
+        TestIndex index = TestIndex.build(rows, 100, 500);
+        ShardRouter router = new ShardRouter(index.manifest());
+        float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
+        Query nearest = new Query.Knn(vector, 1);
+        Shard first =
+                index.openShards(true).get(router.rankShards(nearest).getFirst().shard());
+        assertThat(ShardSearcher.search(List.of(first), nearest, Double.POSITIVE_INFINITY)
+                        .ids())
+                .containsExactly(0);
+        assertThat(router.rankShards(new Query.Radius(vector, 0.5, -1, 10)))
+                .hasSizeBetween(1, index.files().size() / 2);
+        assertThat(router.rankShards(new Query.Box(vector, vector, -1, 10)))
+                .hasSizeBetween(1, index.files().size() / 2);
+    }
+
+    private long countReadBytes(RowBlock rows, Query query) throws IOException {
+        byte[] file = TestIndex.build(rows, 1024, ROW_COUNT).files().getFirst();
+        Shard shard = Shard.open(createCountingSource(new ArrayByteSource(file)), TestIndex.INSTANCE_ID, true);
+        readByteCount = 0;
+        assertThat(ShardSearcher.search(List.of(shard), query, Double.POSITIVE_INFINITY))
+                .isEqualTo(IndependentScan.scanRows(rows, query));
+        return readByteCount;
+    }
+
+    private ByteSource createCountingSource(ByteSource source) {
+        return new ByteSource() {
+            @Override
+            public long getSize() throws IOException {
+                return source.getSize();
+            }
+
+            @Override
+            public void readFully(long position, ByteBuffer destination) throws IOException {
+                readByteCount += destination.remaining();
+                source.readFully(position, destination);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+}

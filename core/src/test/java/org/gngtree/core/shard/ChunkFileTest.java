@@ -1,0 +1,102 @@
+package org.gngtree.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChunkFileTest {
+    @ParameterizedTest
+    @CsvSource({"0,3", "1,1", "1000,1", "5001,64", "333,67", "70,2048"})
+    void readsAnyRangeBitForBit(int rowCount, int dimension) throws IOException {
+        SplittableRandom random = new SplittableRandom(rowCount);
+        float[] values = InputKind.WHOLE_RANGE.generateValues(random, rowCount, dimension);
+        ChunkFile chunk = openChunk(writeChunk("a", dimension, values));
+        assertThat(chunk.getRowCount()).isEqualTo(rowCount);
+        assertThat(Arrays.mismatch(chunk.readRows(0, rowCount, 0).getValues(), values))
+                .isEqualTo(-1);
+        for (int trial = 0; trial < 50; trial++) {
+            int firstRow = random.nextInt(rowCount + 1);
+            int endRow = random.nextInt(firstRow, rowCount + 1);
+            RowBlock rows = chunk.readRows(firstRow, endRow - firstRow, 500);
+            assertThat(rows.getIds())
+                    .isEqualTo(LongStream.range(500, 500 + endRow - firstRow).toArray());
+            assertThat(Arrays.mismatch(
+                            rows.getValues(), Arrays.copyOfRange(values, firstRow * dimension, endRow * dimension)))
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void detectsEveryFlippedByteAndEveryWrongLength() throws IOException {
+        byte[] file = writeChunk(
+                "a", 5, TestIndex.generateRows(InputKind.CLUSTERS, 130, 5).getValues());
+        for (int position = 0; position < file.length; position++) {
+            byte[] flipped = file.clone();
+            flipped[position] ^= (byte) (1 << (position % Byte.SIZE));
+            assertCorrupt(flipped);
+            assertCorrupt(Arrays.copyOf(file, position));
+        }
+        assertCorrupt(Arrays.copyOf(file, file.length + 1));
+    }
+
+    @Test
+    void detectsIntactBlocksFromAnotherPositionOrFile() throws IOException {
+        int blockSize = 1028;
+        float[] values = TestIndex.generateRows(InputKind.CLUSTERS, 12, 64).getValues();
+        byte[] moved = writeChunk("a", 64, values);
+        System.arraycopy(moved, moved.length - 2 * blockSize, moved, moved.length - blockSize, blockSize);
+        assertCorrupt(moved);
+
+        byte[] mixed = writeChunk("a", 64, values);
+        byte[] other = writeChunk("b", 64, new float[values.length]);
+        System.arraycopy(other, other.length - blockSize, mixed, mixed.length - blockSize, blockSize);
+        assertCorrupt(mixed);
+    }
+
+    @Test
+    void rowChecksumIgnoresOrderAndDetectsChanges() {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 100, 7);
+        RowBlock reversed = new RowBlock(7, 0);
+        IntStream.range(0, 100).forEach(row -> reversed.addRow(rows, 99 - row));
+        long expected = RowChecksum.sumRows(rows);
+        assertThat(RowChecksum.sumRows(reversed)).isEqualTo(expected);
+        assertThat(RowChecksum.sumRows(rows, 0, 30) + RowChecksum.sumRows(rows, 30, 70))
+                .isEqualTo(expected);
+
+        reversed.getIds()[0] = 98;
+        reversed.getIds()[1] = 99;
+        assertThat(RowChecksum.sumRows(reversed)).as("two ids exchanged").isNotEqualTo(expected);
+        rows.getValues()[5] = Math.nextUp(rows.getValues()[5]);
+        assertThat(RowChecksum.sumRows(rows)).as("one value changed").isNotEqualTo(expected);
+    }
+
+    private static void assertCorrupt(byte[] file) {
+        assertThatThrownBy(() -> {
+                    ChunkFile chunk = openChunk(file);
+                    chunk.readRows(0, chunk.getRowCount(), 0);
+                })
+                .isInstanceOf(CorruptDataException.class);
+    }
+
+    private static ChunkFile openChunk(byte[] file) throws IOException {
+        return ChunkFile.open(new ArrayByteSource(file), "a");
+    }
+
+    private static byte[] writeChunk(String instanceId, int dimension, float[] values) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ChunkFile.write(output, instanceId, dimension, values);
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,65 @@
+package org.gngtree.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.tree.TreeNode;
+import org.gngtree.core.tree.UpperTree;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ManifestTest {
+    private final RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 5000, 9);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 700, 5000})
+    void totalsDoNotDependOnSharding(int subtreeRowLimit) throws IOException {
+        TreeNode root =
+                TestIndex.build(rows, 32, 5000).subtrees().getFirst().getFirst().root();
+        Manifest manifest = TestIndex.build(rows, 32, subtreeRowLimit).manifest();
+        assertThat(manifest.getTreeDigest()).isEqualTo(HexFormat.of().formatHex(root.hash()));
+        assertThat(manifest.getRowCount()).isEqualTo(5000);
+        assertThat(manifest.getRowChecksum()).isEqualTo(RowChecksum.sumRows(rows));
+        assertThat(manifest.getLeafCount()).isEqualTo(root.getLeaves().size());
+        assertThat(manifest.getMaxLeafSize())
+                .isEqualTo(root.getLeaves().stream()
+                        .mapToInt(TreeNode::rowCount)
+                        .max()
+                        .orElseThrow());
+    }
+
+    @Test
+    void planPacksEverySubtreeOnceIntoShardsOfSimilarSize() throws IOException {
+        UpperTree tree = TestIndex.build(rows, 32, 100).manifest().getUpperTree();
+        ShardPlan plan = ShardPlan.pack(tree, 500);
+        assertThat(plan.getShardCount()).isEqualTo(10);
+        assertThat(IntStream.range(0, 10)
+                        .flatMap(shard -> Arrays.stream(plan.getLabels(shard)))
+                        .toArray())
+                .isEqualTo(tree.getSubtreeLabels());
+        for (int shard = 0; shard < 10; shard++) {
+            assertThat(plan.getRowCount(shard)).isBetween(400L, 600L);
+            assertThat(Arrays.stream(plan.getLabels(shard)).map(plan::getShard)).containsOnly(shard);
+        }
+        assertThat(plan.getShard(UpperTree.ROOT_LABEL)).isEqualTo(ShardPlan.NO_SHARD);
+    }
+
+    @Test
+    void refusesMissingOrMismatchedSummaries() throws IOException {
+        Manifest manifest = TestIndex.build(rows, 32, 700).manifest();
+        List<ShardSummary> summaries = IntStream.range(0, manifest.getPlan().getShardCount())
+                .mapToObj(manifest::getSummary)
+                .toList();
+        assertThatThrownBy(() -> Manifest.create(manifest.getUpperTree(), 700, summaries.subList(1, summaries.size())))
+                .hasMessageContaining("shard summaries");
+        assertThatThrownBy(() -> Manifest.create(manifest.getUpperTree(), 700, summaries.reversed()))
+                .hasMessageContaining("shard 0 has subtrees of");
+    }
+}

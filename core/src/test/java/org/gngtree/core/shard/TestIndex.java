@@ -1,0 +1,95 @@
+package org.gngtree.core.shard;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.core.tree.UpperTree;
+
+/** An index in memory, built from the same steps as a cluster build. */
+public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree>> subtrees) {
+    public static final String INSTANCE_ID = "test";
+
+    /** @param rows rows with consecutive ids */
+    public static TestIndex build(RowBlock rows, int leafSize, int subtreeRowLimit) throws IOException {
+        TreeParameters parameters = new TreeParameters(1, leafSize);
+        int rowCount = rows.getRowCount();
+        long firstId = rowCount == 0 ? 0 : rows.getIds()[0];
+        UpperTree tree = UpperTree.createRoot(
+                parameters, rows.getDimension(), rowCount, firstId, firstId + rowCount - 1, subtreeRowLimit);
+        int[] labels = new int[rowCount];
+        while (tree.getOpenLabels().length > 0) {
+            List<Splitter> splitters = new ArrayList<>();
+            for (int label : tree.getOpenLabels()) {
+                splitters.add(GngState.train(parameters, tree.getSpec(label), selectRows(rows, labels, label)));
+            }
+            Level level = tree.createLevel(splitters);
+            level.advanceLabels(rows, labels);
+            tree = tree.grow(level, level.takeCensus(firstId, labels));
+        }
+        ShardPlan plan = ShardPlan.pack(tree, subtreeRowLimit);
+        List<List<Subtree>> subtrees = new ArrayList<>();
+        for (int shard = 0; shard < plan.getShardCount(); shard++) {
+            subtrees.add(new ArrayList<>());
+            for (int label : plan.getLabels(shard)) {
+                subtrees.getLast()
+                        .add(SubtreeBuilder.build(parameters, tree.getSpec(label), selectRows(rows, labels, label)));
+            }
+        }
+        return writeShards(tree, subtreeRowLimit, subtrees);
+    }
+
+    static TestIndex writeShards(UpperTree tree, int targetRowCount, List<List<Subtree>> subtrees) throws IOException {
+        List<byte[]> files = new ArrayList<>();
+        List<ShardSummary> summaries = new ArrayList<>();
+        for (List<Subtree> shardSubtrees : subtrees) {
+            ByteArrayOutputStream file = new ByteArrayOutputStream();
+            summaries.add(ShardSummary.fromBytes(
+                    ShardWriter.write(file, INSTANCE_ID, shardSubtrees).toBytes()));
+            files.add(file.toByteArray());
+        }
+        return new TestIndex(
+                Manifest.fromBytes(
+                        Manifest.create(tree, targetRowCount, summaries).toBytes()),
+                files,
+                subtrees);
+    }
+
+    public static RowBlock generateRows(InputKind kind, int rowCount, int dimension) {
+        return RowBlock.wrap(dimension, 0, kind.generateValues(new SplittableRandom(1), rowCount, dimension));
+    }
+
+    public List<Shard> openShards(boolean residentCodes) throws IOException {
+        List<Shard> shards = new ArrayList<>();
+        for (byte[] file : files) {
+            shards.add(Shard.open(new ArrayByteSource(file), INSTANCE_ID, residentCodes));
+        }
+        return shards;
+    }
+
+    public List<String> verifyShards() throws IOException {
+        List<String> problems = new ArrayList<>();
+        for (int shard = 0; shard < files.size(); shard++) {
+            problems.addAll(ShardVerifier.verify(manifest, shard, new ArrayByteSource(files.get(shard)), INSTANCE_ID));
+        }
+        return problems;
+    }
+
+    private static RowBlock selectRows(RowBlock rows, int[] labels, int label) {
+        RowBlock selected = new RowBlock(rows.getDimension(), 0);
+        IntStream.range(0, labels.length)
+                .filter(row -> labels[row] == label)
+                .forEach(row -> selected.addRow(rows, row));
+        return selected;
+    }
+}
