@@ -1,0 +1,268 @@
+package org.gngtree.cluster.system;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection, over which both sides send requests. Its state is confined to its event loop.
+ *
+ * <p>A node sends heartbeats while it receives a frame or works on a request. A node that waits for its peer closes
+ * the connection after {@link #TIMEOUT_TICK_COUNT} consecutive ticks without a received byte. Each tick is scheduled by
+ * the previous one on the thread that reads the socket, so a local pause of any length counts as one tick. An idle
+ * connection has no timer and no traffic.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+    private static final int TIMEOUT_TICK_COUNT = 10;
+    private static final int HEARTBEAT_TICK_COUNT = 2;
+
+    private final Owner owner;
+    private final NetworkThread thread;
+    private final Duration livenessTimeout;
+    private final FrameReader reader;
+    private final FrameWriter writer = new FrameWriter();
+    private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
+    private String peerAddress;
+    private @Nullable Channel channel;
+    private @Nullable IOException closeCause;
+    private boolean awaitingHello;
+    private long nextCallId;
+    private int activeRequestCount;
+    private boolean tickScheduled;
+    private int silentTickCount;
+    private int ticksSinceSend;
+
+    /** Creates a connection that queues its frames until {@link #startWriting} is called. */
+    Connection(Owner owner, NetworkThread thread, String peerAddress, Duration livenessTimeout) {
+        this.owner = owner;
+        this.thread = thread;
+        this.peerAddress = peerAddress;
+        this.livenessTimeout = livenessTimeout;
+        this.reader = new FrameReader(thread.budget());
+    }
+
+    /** Starts a call. Unlike the other methods, this one may be called on any thread. */
+    CompletableFuture<byte[]> sendRequest(String method, byte[] request) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        if (!runOnEventLoop(() -> startCall(method, request, reply))) {
+            reply.completeExceptionally(new IOException("the transport is closed"));
+        }
+        return reply;
+    }
+
+    /** Returns false if the event loop has stopped. */
+    boolean runOnEventLoop(Runnable task) {
+        try {
+            thread.eventLoop().execute(task);
+            return true;
+        } catch (RejectedExecutionException stopped) {
+            return false;
+        }
+    }
+
+    /** Takes ownership of a registered channel. On an accepted one, the first frame must be a hello. */
+    void attachChannel(Channel newChannel, boolean accepted) {
+        channel = newChannel;
+        awaitingHello = accepted;
+        if (closeCause != null) {
+            newChannel.close();
+            return;
+        }
+        // Two reads per turn keep a pass over 1,000 busy connections well below the liveness timeout.
+        newChannel
+                .config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(2048, 2048, Integer.getInteger("rb", 128) << 10)
+                                .maxMessagesPerRead(2));
+        newChannel.pipeline().addLast(reader, this);
+        scheduleTick();
+    }
+
+    void startWriting(Channel connectedChannel) {
+        silentTickCount = 0;
+        writer.attachChannel(connectedChannel);
+    }
+
+    void sendFrame(Frame frame) {
+        if (closeCause == null) {
+            ticksSinceSend = 0;
+            writer.enqueueFrame(frame);
+            scheduleTick();
+        }
+    }
+
+    /** Closes the connection and fails its calls. */
+    void failConnection(String reason, @Nullable Throwable cause) {
+        if (closeCause != null) {
+            return;
+        }
+        IOException failure = new IOException("connection to %s failed: %s".formatted(peerAddress, reason), cause);
+        closeCause = failure;
+        LOGGER.debug("closing a connection", failure);
+        owner.removeConnection(peerAddress, this);
+        writer.discardAll();
+        if (channel != null && channel.isOpen()) {
+            // Bypasses the TLS handler, which would wait for a silent peer to accept its close_notify.
+            channel.pipeline().firstContext().close();
+        }
+        List<CompletableFuture<byte[]>> replies = List.copyOf(calls.values());
+        calls.clear();
+        replies.forEach(reply -> reply.completeExceptionally(failure));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        Frame frame = (Frame) message;
+        if (closeCause != null || (awaitingHello && frame.type() != Frame.Type.HELLO)) {
+            return;
+        }
+        switch (frame.type()) {
+            case HELLO -> receiveHello(frame);
+            case REFUSAL -> failConnection(frame.getText(), null);
+            case REQUEST -> receiveRequest(frame);
+            case REPLY, FAILURE -> finishCall(frame);
+            case HEARTBEAT -> {}
+        }
+    }
+
+    /** Netty fires this event after each read from the socket, also if it ends within a frame or TLS record. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        silentTickCount = 0;
+        scheduleTick();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failConnection("the socket was closed", null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Netty wraps TLS errors in an unchecked exception, so only routine socket errors are not logged.
+        if (closeCause == null && !(cause instanceof IOException)) {
+            LOGGER.warn("connection to {} failed: {}", peerAddress, cause.toString());
+        }
+        failConnection(cause.toString(), cause);
+    }
+
+    private void startCall(String method, byte[] request, CompletableFuture<byte[]> reply) {
+        if (closeCause != null) {
+            reply.completeExceptionally(closeCause);
+            return;
+        }
+        long callId = nextCallId++;
+        calls.put(callId, reply);
+        sendFrame(new Frame(Frame.Type.REQUEST, callId, method, request));
+        reply.whenComplete((_, _) -> {
+            if (thread.eventLoop().inEventLoop()) {
+                abandonCall(callId);
+            } else {
+                runOnEventLoop(() -> abandonCall(callId));
+            }
+        });
+    }
+
+    private void abandonCall(long callId) {
+        if (calls.remove(callId) != null) {
+            writer.discardRequest(callId);
+        }
+    }
+
+    private void finishCall(Frame frame) {
+        CompletableFuture<byte[]> reply = calls.remove(frame.callId());
+        if (reply == null) {
+            return;
+        }
+        if (frame.type() == Frame.Type.REPLY) {
+            reply.complete(frame.payload());
+        } else {
+            reply.completeExceptionally(new IOException("%s failed: %s".formatted(peerAddress, frame.getText())));
+        }
+    }
+
+    /** After a refusal the peer closes the connection, because a close from this side could discard the reason. */
+    private void receiveHello(Frame hello) {
+        if (!hello.name().equals(owner.getProtocolId())) {
+            String reason = "the connecting node uses '%s', but the listening node uses '%s'"
+                    .formatted(hello.name(), owner.getProtocolId());
+            LOGGER.warn("refusing a connection from {}: {}", peerAddress, reason);
+            sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, "", reason));
+            return;
+        }
+        awaitingHello = false;
+        if (hello.payload().length > 0) {
+            peerAddress = hello.getText();
+            owner.addConnection(peerAddress, this);
+        }
+    }
+
+    private void receiveRequest(Frame request) {
+        long callId = request.callId();
+        activeRequestCount++;
+        scheduleTick();
+        owner.handleRequest(request.name(), request.payload())
+                .whenComplete((reply, failure) -> runOnEventLoop(() -> {
+                    activeRequestCount--;
+                    sendFrame(
+                            failure == null
+                                    ? new Frame(Frame.Type.REPLY, callId, "", reply)
+                                    : Frame.createText(
+                                            Frame.Type.FAILURE, callId, "", String.valueOf(failure.getMessage())));
+                }));
+    }
+
+    private boolean isWaitingForPeer() {
+        return awaitingHello || !calls.isEmpty() || reader.hasPartialFrame() || !writer.isIdle();
+    }
+
+    private boolean isPeerWaiting() {
+        return activeRequestCount > 0 || reader.hasPartialFrame();
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled && closeCause == null && (isWaitingForPeer() || isPeerWaiting())) {
+            tickScheduled = true;
+            thread.eventLoop()
+                    .schedule(
+                            this::checkLiveness, livenessTimeout.toNanos() / TIMEOUT_TICK_COUNT, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void checkLiveness() {
+        tickScheduled = false;
+        silentTickCount = isWaitingForPeer() && !reader.isSuspended() ? silentTickCount + 1 : 0;
+        if (silentTickCount >= TIMEOUT_TICK_COUNT) {
+            failConnection("no byte received for %d ms".formatted(livenessTimeout.toMillis()), null);
+        } else if (++ticksSinceSend >= HEARTBEAT_TICK_COUNT && isPeerWaiting() && writer.isIdle()) {
+            sendFrame(Frame.HEARTBEAT);
+        }
+        scheduleTick();
+    }
+
+    /** The side of the transport that a connection calls, on its event loop. */
+    interface Owner {
+        /** Returns the protocol version and the cluster id, which must be equal on both sides. */
+        String getProtocolId();
+
+        /** Offers an accepted connection for requests to {@code address}. */
+        void addConnection(String address, Connection connection);
+
+        void removeConnection(String address, Connection connection);
+
+        CompletableFuture<byte[]> handleRequest(String method, byte[] request);
+    }
+}

@@ -1,0 +1,134 @@
+package org.gngtree.cluster.system;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production scheduler: the system clock, virtual threads and one platform thread pool per work class. */
+public final class SystemScheduler implements Scheduler, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SystemScheduler.class);
+    private static final int DISK_THREAD_COUNT = 16;
+
+    /** More threads than cores let a short query overtake a long one and overlap reads of rows that are not cached. */
+    private static final int EXTRA_QUERY_THREAD_COUNT = 3;
+
+    private final int coreCount = Runtime.getRuntime().availableProcessors();
+    private final SecureRandom random = new SecureRandom();
+    private final ThreadFactory virtualThreads = Thread.ofVirtual()
+            .name("task-", 0)
+            .uncaughtExceptionHandler(
+                    (thread, failure) -> LOGGER.error("uncaught exception in thread {}", thread.getName(), failure))
+            .factory();
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
+    private final ExecutorService queryPool =
+            Executors.newFixedThreadPool(coreCount + EXTRA_QUERY_THREAD_COUNT, createThreadFactory("query"));
+    private final ExecutorService diskPool =
+            Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
+    private final ExecutorService backgroundPool;
+
+    public SystemScheduler() {
+        ThreadFactory backgroundThreads = createThreadFactory("background");
+        backgroundPool = Executors.newFixedThreadPool(
+                coreCount,
+                task -> backgroundThreads.newThread(() -> {
+                    ThreadPriority.minimizePriority();
+                    task.run();
+                }));
+        timer.setRemoveOnCancelPolicy(true);
+        timer.prestartCoreThread();
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getRandomLong() {
+        return random.nextLong();
+    }
+
+    @Override
+    public int getCoreCount() {
+        return coreCount;
+    }
+
+    @Override
+    public void startThread(Runnable task) {
+        virtualThreads.newThread(task).start();
+    }
+
+    @Override
+    public CompletableFuture<Void> startTimer(Duration delay) {
+        CompletableFuture<Void> expiry = new CompletableFuture<>();
+        Future<?> scheduled =
+                timer.schedule(() -> expiry.complete(null), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        expiry.whenComplete((_, _) -> scheduled.cancel(false));
+        return expiry;
+    }
+
+    @Override
+    public <T> T runWork(WorkClass workClass, Work<T> work) {
+        CompletableFuture<Outcome<T>> outcome = switch (workClass) {
+            case QUERY -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), queryPool);
+            case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
+            // Waking a virtual thread can start a carrier thread, which inherits the priority of the waker.
+            // The timer thread therefore wakes the caller.
+            case BACKGROUND ->
+                CompletableFuture.supplyAsync(() -> Outcome.capture(work), backgroundPool)
+                        .thenApplyAsync(Function.identity(), timer);
+        };
+        return outcome.join().getOrThrow();
+    }
+
+    /** Stops the pools after their queued work, and discards the timers. */
+    @Override
+    public void close() {
+        queryPool.close();
+        diskPool.close();
+        backgroundPool.close();
+        timer.shutdownNow();
+    }
+
+    private static ThreadFactory createThreadFactory(String name) {
+        return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+    }
+
+    /** Carries a failure as a value, because a future would wrap or unwrap some exception types. */
+    @FunctionalInterface
+    private interface Outcome<T> {
+        T getOrThrow();
+
+        static <T> Outcome<T> capture(Work<T> work) {
+            try {
+                T result = work.run();
+                return () -> result;
+            } catch (IOException exception) {
+                return () -> {
+                    throw new UncheckedIOException(exception);
+                };
+            } catch (RuntimeException | Error failure) {
+                return () -> {
+                    throw failure;
+                };
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package org.gngtree.cluster.system;
+
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link NettyTransport}.
+ *
+ * @param clusterId connections from nodes with another id are refused
+ * @param address the host:port at which other nodes reach this node; the transport listens on its port
+ * @param tls null for unencrypted connections
+ * @param livenessTimeout how long a peer may be silent while this node waits for it
+ * @param receiveBudgetBytes the heap per lane for large frames that are partially received
+ */
+public record TransportOptions(
+        UUID clusterId,
+        String address,
+        String bindHost,
+        @Nullable MutualTls tls,
+        Duration livenessTimeout,
+        long receiveBudgetBytes) {
+
+    /** Returns the production settings. */
+    public static TransportOptions createDefault(
+            UUID clusterId, String address, String bindHost, @Nullable MutualTls tls) {
+        return new TransportOptions(
+                clusterId,
+                address,
+                bindHost,
+                tls,
+                Duration.ofSeconds(5),
+                Runtime.getRuntime().maxMemory() / 16);
+    }
+}
