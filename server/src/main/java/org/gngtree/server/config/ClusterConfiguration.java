@@ -13,13 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import org.gngtree.api.ApiJson;
 import org.gngtree.api.NodeRole;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The contents of {@code cluster.json}.
@@ -34,11 +29,6 @@ public record ClusterConfiguration(
         @Nullable SecurityConfiguration security,
         List<NodeConfiguration> nodes) {
     static final int FORMAT_VERSION = 1;
-
-    private static final JsonMapper MAPPER = ApiJson.MAPPER
-            .rebuild()
-            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-            .build();
 
     public ClusterConfiguration {
         if (clusterId == null || nodes == null) {
@@ -66,24 +56,12 @@ public record ClusterConfiguration(
         if (!Files.exists(file)) {
             throw new IOException(file + " does not exist; 'gngtree init' creates it");
         }
-        try {
-            JsonNode document = MAPPER.readTree(Files.readAllBytes(file));
-            int formatVersion = document.path("format_version").asInt(0);
-            if (formatVersion != FORMAT_VERSION) {
-                throw new IOException("%s has format_version %d, but this release reads version %d"
-                        .formatted(file, formatVersion, FORMAT_VERSION));
-            }
-            return MAPPER.treeToValue(document, ClusterConfiguration.class);
-        } catch (JacksonException exception) {
-            throw new IOException(file + " is invalid: " + JsonErrors.describeError(exception), exception);
-        }
+        return VersionedJson.readFile(file, ClusterConfiguration.class, FORMAT_VERSION);
     }
 
     /** Replaces the {@code cluster.json} in {@code directory} atomically and durably. */
     public void write(Path directory) throws IOException {
-        PrivateFiles.writeText(
-                new ConfigurationDirectory(directory).getConfigurationFile(),
-                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+        VersionedJson.writeFile(new ConfigurationDirectory(directory).getConfigurationFile(), this);
     }
 
     /** Returns the node named {@code name}, or throws {@link IllegalArgumentException}. */

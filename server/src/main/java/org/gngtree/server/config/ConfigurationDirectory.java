@@ -1,6 +1,8 @@
 package org.gngtree.server.config;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import org.gngtree.cluster.system.NodeCredentials;
 
 /** The file names of a configuration directory. A node reads only the configuration, the CA certificate and its own two files. */
 public record ConfigurationDirectory(Path path) {
@@ -31,5 +33,9 @@ public record ConfigurationDirectory(Path path) {
 
     public Path getNodeKeyFile(String nodeName) {
         return path.resolve("credentials", nodeName + ".key");
+    }
+
+    public NodeCredentials readCredentials(String nodeName) throws IOException {
+        return NodeCredentials.read(getCaCertificateFile(), getNodeCertificateFile(nodeName), getNodeKeyFile(nodeName));
     }
 }

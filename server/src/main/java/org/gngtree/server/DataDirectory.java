@@ -1,0 +1,102 @@
+package org.gngtree.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.gngtree.server.config.PrivateFiles;
+import org.gngtree.server.config.VersionedJson;
+
+/** The data directory of a node. It belongs to one node of one cluster, and one process at a time can open it. */
+final class DataDirectory implements Closeable {
+    private static final int FORMAT_VERSION = 1;
+    private static final String IDENTITY_FILE = "identity.json";
+    private static final String LOCK_FILE = "node.lock";
+
+    private final Path path;
+    private final FileChannel lockChannel;
+
+    private DataDirectory(Path path, FileChannel lockChannel) {
+        this.path = path;
+        this.lockChannel = lockChannel;
+    }
+
+    /** Locks the directory and checks its identity. A missing or unused directory is initialized. */
+    static DataDirectory open(Path path, UUID clusterId, String nodeName) throws IOException {
+        PrivateFiles.createDirectories(path);
+        var directory = new DataDirectory(
+                path, FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            directory.acquireLock();
+            directory.ensureIdentity(new Identity(FORMAT_VERSION, clusterId, nodeName));
+            PrivateFiles.createDirectories(directory.getBlobDirectory());
+            PrivateFiles.createDirectories(directory.getRaftDirectory());
+        } catch (IOException exception) {
+            directory.close();
+            throw exception;
+        }
+        return directory;
+    }
+
+    Path getBlobDirectory() {
+        return path.resolve("blobs");
+    }
+
+    Path getRaftDirectory() {
+        return path.resolve("raft");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private void acquireLock() throws IOException {
+        String message = "data directory %s is in use by a running node".formatted(path);
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw new IOException(message);
+            }
+        } catch (OverlappingFileLockException lockedByThisProcess) {
+            throw new IOException(message, lockedByThisProcess);
+        }
+    }
+
+    private void ensureIdentity(Identity expected) throws IOException {
+        Path file = path.resolve(IDENTITY_FILE);
+        if (Files.exists(file)) {
+            Identity actual = VersionedJson.readFile(file, Identity.class, FORMAT_VERSION);
+            if (!actual.equals(expected)) {
+                throw new IOException("data directory %s belongs to %s of cluster %s, not to %s of cluster %s"
+                        .formatted(
+                                path,
+                                actual.nodeName(),
+                                actual.clusterId(),
+                                expected.nodeName(),
+                                expected.clusterId()));
+            }
+        } else if (hasEntries(getBlobDirectory()) || hasEntries(getRaftDirectory())) {
+            throw new IOException(
+                    "data directory %s contains data but no %s; restore that file, or use an empty directory"
+                            .formatted(path, IDENTITY_FILE));
+        } else {
+            VersionedJson.writeFile(file, expected);
+        }
+    }
+
+    private static boolean hasEntries(Path directory) throws IOException {
+        if (!Files.exists(directory)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.findAny().isPresent();
+        }
+    }
+
+    record Identity(int formatVersion, UUID clusterId, String nodeName) {}
+}

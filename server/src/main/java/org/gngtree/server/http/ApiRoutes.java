@@ -1,0 +1,112 @@
+package org.gngtree.server.http;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.QueryRequest;
+
+/** Maps each route to its method of {@link ClusterApi}. */
+final class ApiRoutes {
+    private ApiRoutes() {}
+
+    static List<Route> createRoutes(ClusterApi api) {
+        return Stream.of(
+                        createImportRoutes(api),
+                        createDatasetRoutes(api),
+                        createBuildRoutes(api),
+                        createQueryRoutes(api),
+                        createNodeRoutes(api))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<Route> createImportRoutes(ClusterApi api) {
+        return List.of(
+                Route.createJson(
+                        "POST /v1/datasets/{name}/imports",
+                        request -> api.beginImport(
+                                request.getString("name"),
+                                request.readJson(ImportRequest.class),
+                                request.getIdempotencyKey())),
+                Route.createEmpty(
+                                "PUT /v1/imports/{id}/chunks/{index}",
+                                request -> api.uploadChunk(
+                                        request.getLong("id"),
+                                        request.getInt("index"),
+                                        request.readBody(ImportSession.MAX_CHUNK_BYTES)))
+                        .withLoadClass(Route.LoadClass.UPLOAD),
+                Route.createJson(
+                        "POST /v1/imports/{id}/commit?chunk_count",
+                        request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
+                Route.createEmpty("DELETE /v1/imports/{id}", request -> api.abortImport(request.getLong("id"))),
+                Route.createJson(
+                        "POST /v1/datasets/{name}/generate",
+                        request -> api.generateDataset(
+                                request.getString("name"),
+                                request.readJson(GenerateRequest.class),
+                                request.getIdempotencyKey())));
+    }
+
+    private static List<Route> createDatasetRoutes(ClusterApi api) {
+        return List.of(
+                Route.createJson("GET /v1/datasets", _ -> Map.of("datasets", api.listDatasets()))
+                        .withQueryRole(),
+                Route.createJson("GET /v1/datasets/{name}", request -> api.getDataset(request.getString("name")))
+                        .withQueryRole(),
+                Route.createEmpty(
+                        "DELETE /v1/datasets/{name}", request -> api.deleteDataset(request.getString("name"))),
+                Route.createJson(
+                        "PUT /v1/datasets/{name}/retention?version_count",
+                        request -> api.setRetention(request.getString("name"), request.getInt("version_count"))),
+                Route.createJson(
+                        "POST /v1/datasets/{name}/rollback?version",
+                        request -> api.rollBackDataset(
+                                request.getString("name"), request.getLong("version"), request.getIdempotencyKey())),
+                Route.createJson(
+                        "POST /v1/datasets/{name}/verify?version",
+                        request -> api.verifyVersion(request.getString("name"), request.getOptionalLong("version"))));
+    }
+
+    private static List<Route> createBuildRoutes(ClusterApi api) {
+        return List.of(
+                Route.createAccepted(
+                        "POST /v1/datasets/{name}/builds",
+                        request -> api.submitBuild(
+                                request.getString("name"),
+                                request.readJson(BuildRequest.class),
+                                request.getIdempotencyKey())),
+                Route.createJson("GET /v1/builds", _ -> Map.of("builds", api.listBuilds())),
+                Route.createJson("GET /v1/builds/{id}", request -> api.getBuild(request.getLong("id"))),
+                Route.createJson("POST /v1/builds/{id}/cancel", request -> api.cancelBuild(request.getLong("id"))));
+    }
+
+    private static List<Route> createQueryRoutes(ClusterApi api) {
+        return List.of(
+                Route.createJson(
+                                "POST /v1/datasets/{name}/query",
+                                request ->
+                                        api.runQuery(request.getString("name"), request.readJson(QueryRequest.class)))
+                        .withQueryRole()
+                        .withLoadClass(Route.LoadClass.QUERY),
+                Route.createJson(
+                        "POST /v1/datasets/{name}/scan",
+                        request -> api.runScan(request.getString("name"), request.readJson(QueryRequest.class))));
+    }
+
+    private static List<Route> createNodeRoutes(ClusterApi api) {
+        return List.of(
+                Route.createJson("GET /v1/node", _ -> api.getNodeStatus())
+                        .withQueryRole()
+                        .withLoadClass(Route.LoadClass.UNLIMITED),
+                Route.createJson("GET /v1/cluster", _ -> api.getClusterStatus()),
+                Route.createEmpty(
+                        "PUT /v1/nodes/{name}/draining?enabled",
+                        request -> api.setDraining(request.getString("name"), request.getBoolean("enabled"))),
+                Route.createEmpty("DELETE /v1/nodes/{name}", request -> api.removeNode(request.getString("name"))));
+    }
+}

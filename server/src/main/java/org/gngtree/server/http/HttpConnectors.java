@@ -1,0 +1,65 @@
+package org.gngtree.server.http;
+
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.gngtree.cluster.system.NodeCredentials;
+
+/** Creates the listening socket of the HTTP API. */
+final class HttpConnectors {
+    /** Limits idle connections and stalled transfers, but not the time that an operation takes. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final int BACKLOG = 1024;
+
+    private HttpConnectors() {}
+
+    static ServerConnector createConnector(Server server, HttpOptions options) {
+        var http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        SslContextFactory.Server tls = null;
+        if (options.security() != null) {
+            tls = new SslContextFactory.Server();
+            tls.setSslContext(createSslContext(options.security().credentials()));
+            // The client verifies the host name; a second check would break access through a proxy.
+            http.addCustomizer(new SecureRequestCustomizer(false));
+        }
+        var connector = new ServerConnector(
+                server, 1, 1, AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+        connector.setHost(options.bindHost());
+        connector.setPort(options.port());
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setAcceptQueueSize(BACKLOG);
+        return connector;
+    }
+
+    private static SSLContext createSslContext(NodeCredentials credentials) {
+        try {
+            // The key store exists only in memory. JKS avoids the key derivation that PKCS12 runs for each access.
+            char[] password = new char[0];
+            KeyStore keyStore = KeyStore.getInstance("JKS");
+            keyStore.load(null, password);
+            keyStore.setKeyEntry(
+                    "node", credentials.privateKey(), password, new Certificate[] {credentials.certificate()});
+            KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keyManagers.init(keyStore, password);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(keyManagers.getKeyManagers(), new TrustManager[0], null);
+            return context;
+        } catch (GeneralSecurityException | IOException exception) {
+            throw new IllegalStateException("cannot use the node's certificate for HTTPS: " + exception, exception);
+        }
+    }
+}

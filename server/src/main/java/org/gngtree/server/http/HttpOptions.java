@@ -1,0 +1,17 @@
+package org.gngtree.server.http;
+
+import org.gngtree.cluster.system.NodeCredentials;
+import org.gngtree.server.config.SecurityConfiguration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of an {@link ApiServer}.
+ *
+ * @param security null for plain HTTP without tokens
+ */
+public record HttpOptions(
+        String bindHost, int port, @Nullable Security security, ApiLimits limits) {
+
+    /** Tokens are accepted only over TLS, so the two are configured together. */
+    public record Security(NodeCredentials credentials, SecurityConfiguration tokens) {}
+}

@@ -1,0 +1,52 @@
+package org.gngtree.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void admitsOneNodeAtATime() throws IOException {
+        Path path = directory.resolve("missing/parent");
+        try (DataDirectory opened = DataDirectory.open(path, CLUSTER_ID, "worker-0")) {
+            assertThat(opened.getBlobDirectory()).isEmptyDirectory();
+            assertThatThrownBy(() -> DataDirectory.open(path, CLUSTER_ID, "worker-0"))
+                    .hasMessageContaining("in use by a running node");
+        }
+        DataDirectory.open(path, CLUSTER_ID, "worker-0").close();
+    }
+
+    @Test
+    void refusesAnotherNodeAndAnotherCluster() throws IOException {
+        DataDirectory.open(directory, CLUSTER_ID, "worker-0").close();
+
+        assertThatThrownBy(() -> DataDirectory.open(directory, CLUSTER_ID, "worker-1"))
+                .hasMessageContaining("belongs to worker-0");
+        assertThatThrownBy(() -> DataDirectory.open(directory, new UUID(3, 4), "worker-0"))
+                .hasMessageContaining("of cluster " + CLUSTER_ID);
+    }
+
+    @Test
+    void refusesDataOfUnknownOrigin() throws IOException {
+        DataDirectory.open(directory, CLUSTER_ID, "worker-0").close();
+        Files.createFile(directory.resolve("blobs/1-chunk-0"));
+
+        Files.writeString(directory.resolve("identity.json"), "");
+        assertThatThrownBy(() -> DataDirectory.open(directory, CLUSTER_ID, "worker-0"))
+                .hasMessageContaining("identity.json is invalid");
+        Files.delete(directory.resolve("identity.json"));
+        assertThatThrownBy(() -> DataDirectory.open(directory, CLUSTER_ID, "worker-0"))
+                .hasMessageContaining("contains data but no identity.json");
+    }
+}

@@ -1,0 +1,150 @@
+package org.gngtree.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.cluster.runtime.Transport;
+import org.gngtree.cluster.system.MutualTls;
+import org.gngtree.cluster.system.NettyTransport;
+import org.gngtree.cluster.system.NodeCredentials;
+import org.gngtree.cluster.system.TransportOptions;
+import org.gngtree.server.config.ClusterInitializer;
+import org.gngtree.server.config.ConfigurationDirectory;
+import org.gngtree.server.config.NodeAddress;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs transports with generated credentials. All use one cluster id, so that only TLS can refuse a peer. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TransportSecurityTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    @TempDir
+    Path directory;
+
+    private final List<NettyTransport> transports = new ArrayList<>();
+    private final AtomicInteger requestCount = new AtomicInteger();
+    private NodeCredentials own;
+    private NodeCredentials foreign;
+
+    @BeforeEach
+    void createCredentials() throws IOException {
+        own = createCluster(directory.resolve("own"));
+        foreign = createCluster(directory.resolve("foreign"));
+    }
+
+    @AfterEach
+    void closeTransports() throws IOException {
+        for (NettyTransport transport : transports) {
+            transport.close();
+        }
+    }
+
+    /** The small receive budget makes the receiver suspend and resume TLS connections. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exchangesMessagesBetweenManyNodes(boolean jdkServer) throws IOException {
+        String serverAddress = startNode(createTls(own, jdkServer));
+        byte[] request = new byte[3_000_001];
+        new Random(1).nextBytes(request);
+
+        List<CompletableFuture<byte[]>> replies = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            startNode(createTls(own, index % 2 == 0));
+            replies.add(callFromLastNode(serverAddress, request));
+            replies.add(callFromLastNode(serverAddress, request));
+        }
+
+        assertThat(replies).allMatch(reply -> Arrays.equals(reply.join(), request));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesClientWithForeignCertificate(boolean jdk) throws IOException {
+        assertRefused(createTls(own, jdk), createTls(createImpostor(), jdk));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesServerWithForeignCertificate(boolean jdk) throws IOException {
+        assertRefused(createTls(createImpostor(), jdk), createTls(own, jdk));
+    }
+
+    @Test
+    void refusesUnencryptedPeers() throws IOException {
+        assertRefused(MutualTls.create(own), null);
+        assertRefused(null, MutualTls.create(own));
+    }
+
+    @Test
+    void refusesToLoadCertificateOfAnotherAuthority() {
+        var files = new ConfigurationDirectory(directory.resolve("own"));
+
+        assertThatThrownBy(() -> NodeCredentials.read(
+                        directory.resolve("foreign/ca.pem"),
+                        files.getNodeCertificateFile("worker-0"),
+                        files.getNodeKeyFile("worker-0")))
+                .hasMessageContaining("was not issued by");
+    }
+
+    /** The impostor trusts the cluster's authority, so that the refusal must come from the other side. */
+    private NodeCredentials createImpostor() {
+        return new NodeCredentials(own.caCertificate(), foreign.certificate(), foreign.privateKey());
+    }
+
+    private void assertRefused(@Nullable MutualTls serverTls, @Nullable MutualTls clientTls) throws IOException {
+        String serverAddress = startNode(serverTls);
+        startNode(clientTls);
+
+        assertThatThrownBy(callFromLastNode(serverAddress, new byte[1])::join).hasCauseInstanceOf(IOException.class);
+        assertThat(requestCount).hasValue(0);
+    }
+
+    private CompletableFuture<byte[]> callFromLastNode(String address, byte[] request) {
+        return transports.getLast().sendRequest(address, Transport.Lane.BULK, "echo", request);
+    }
+
+    private static MutualTls createTls(NodeCredentials credentials, boolean jdk) throws IOException {
+        return jdk ? new MutualTls(credentials, SslProvider.JDK) : MutualTls.create(credentials);
+    }
+
+    private static NodeCredentials createCluster(Path path) throws IOException {
+        List<NodeAddress> addresses = List.of(NodeAddress.parse(NodeAddress.LOOPBACK_HOST));
+        ClusterInitializer.createSecureCluster(path, addresses, addresses);
+        return new ConfigurationDirectory(path).readCredentials("worker-0");
+    }
+
+    private String startNode(@Nullable MutualTls tls) throws IOException {
+        String address;
+        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeAddress.LOOPBACK_HOST))) {
+            address = NodeAddress.LOOPBACK_HOST + ":" + socket.getLocalPort();
+        }
+        var transport = new NettyTransport(
+                new TransportOptions(CLUSTER_ID, address, NodeAddress.LOOPBACK_HOST, tls, Duration.ofSeconds(30), 1));
+        transports.add(transport);
+        transport.startListening((_, request) -> {
+            requestCount.incrementAndGet();
+            return CompletableFuture.completedFuture(request);
+        });
+        return address;
+    }
+}

@@ -1,0 +1,93 @@
+package org.gngtree.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.server.http.ApiFixture.assertProblem;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.server.config.ClusterConfiguration;
+import org.gngtree.server.config.ClusterInitializer;
+import org.gngtree.server.config.ConfigurationDirectory;
+import org.gngtree.server.config.NodeAddress;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AccessControlTest {
+    private static final Set<String> QUERY_ROLE_ROUTES =
+            Set.of("POST /v1/datasets/1/query", "GET /v1/datasets", "GET /v1/datasets/1", "GET /v1/node");
+
+    @Test
+    void enforcesTokenRolesOnEveryRouteOverHttps(@TempDir Path directory) throws Exception {
+        List<NodeAddress> addresses = List.of(NodeAddress.parse(NodeAddress.LOOPBACK_HOST));
+        ClusterConfiguration configuration = ClusterInitializer.createSecureCluster(directory, addresses, addresses);
+        var files = new ConfigurationDirectory(directory);
+        String adminToken = Files.readString(files.getAdminTokenFile()).strip();
+        String queryToken = Files.readString(files.getQueryTokenFile()).strip();
+        String storedHash = configuration.security().adminTokenHashes().getFirst();
+        var security = new HttpOptions.Security(files.readCredentials("worker-0"), configuration.security());
+
+        try (var fixture = new ApiFixture(security, ApiFixture.DEFAULT_LIMITS)) {
+            for (Route route : ApiRoutes.createRoutes(null)) {
+                String requestLine = route.method().name() + " " + route.path().replaceAll("\\{\\w+}", "1");
+                fixture.calls.clear();
+
+                HttpResponse<String> anonymous = fixture.sendRequest(requestLine, "");
+                assertProblem(anonymous, ErrorCode.UNAUTHENTICATED, "Authorization: Bearer");
+                assertThat(anonymous.headers().firstValue("WWW-Authenticate")).contains("Bearer");
+                assertProblem(
+                        fixture.sendRequest(requestLine, "", "Authorization", "Bearer " + storedHash),
+                        ErrorCode.UNAUTHENTICATED,
+                        "not a token of this cluster");
+                HttpResponse<String> asQueryRole =
+                        fixture.sendRequest(requestLine, "", "Authorization", "Bearer " + queryToken);
+                if (QUERY_ROLE_ROUTES.contains(requestLine)) {
+                    assertThat(asQueryRole.statusCode()).isEqualTo(200);
+                } else {
+                    assertProblem(asQueryRole, ErrorCode.FORBIDDEN, "requires an admin token");
+                    assertThat(fixture.calls).isEmpty();
+                }
+                // Status 400 means that the request passed the role check and lacks a parameter.
+                assertThat(fixture.sendRequest(requestLine, "", "Authorization", "bearer " + adminToken)
+                                .statusCode())
+                        .isIn(200, 202, 204, 400);
+            }
+        }
+    }
+
+    @Test
+    void refusesCrossSiteRequestsWithoutTokens() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            for (String origin : List.of("http://site.test", "null", "http://127.0.0.1:1")) {
+                assertProblem(
+                        fixture.sendRequest("POST /v1/datasets/d/builds", "", "Origin", origin),
+                        ErrorCode.FORBIDDEN,
+                        "cross-site");
+            }
+            assertThat(getWithHostHeader(fixture, "127.0.0.1.site.test")).startsWith("HTTP/1.1 403");
+            assertThat(fixture.calls).isEmpty();
+
+            assertThat(getWithHostHeader(fixture, "localhost")).startsWith("HTTP/1.1 200");
+            assertThat(getWithHostHeader(fixture, "[::1]")).startsWith("HTTP/1.1 200");
+            assertThat(fixture.sendRequest("GET /v1/node", "", "Origin", "http://127.0.0.1:" + fixture.getPort())
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    /** Uses a socket because the JDK's HTTP client does not allow a Host header. */
+    private static String getWithHostHeader(ApiFixture fixture, String host) throws IOException {
+        try (var socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            String request = "GET /v1/node HTTP/1.1\r\nHost: " + host + ":" + fixture.getPort()
+                    + "\r\nConnection: close\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+        }
+    }
+}

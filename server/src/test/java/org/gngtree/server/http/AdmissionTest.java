@@ -1,0 +1,109 @@
+package org.gngtree.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.server.http.ApiFixture.assertProblem;
+
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportSession;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Holds requests inside the fake cluster until a limit is reached, and then sends one more. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AdmissionTest {
+    private static final String QUERY = "POST /v1/datasets/d/query";
+    private static final String SCAN = "POST /v1/datasets/d/scan";
+    private static final String UPLOAD = "PUT /v1/imports/1/chunks/0";
+
+    private final Semaphore enteredCalls = new Semaphore(0);
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private final List<CompletableFuture<HttpResponse<String>>> heldResponses = new ArrayList<>();
+
+    @Test
+    void refusesEachClassOfRequestsAtItsOwnLimit() throws Exception {
+        ApiLimits limits = ApiFixture.DEFAULT_LIMITS;
+        try (var fixture = new ApiFixture(null, limits)) {
+            holdRequests(fixture, SCAN, 0, limits.maxAdminCount());
+            assertProblem(fixture.sendRequest("GET /v1/builds", ""), ErrorCode.OVERLOADED, "administrative requests");
+            holdRequests(fixture, UPLOAD, 4, limits.maxUploadCount());
+            assertProblem(fixture.sendRequest(UPLOAD, "1234"), ErrorCode.OVERLOADED, "concurrent chunk uploads");
+            holdRequests(fixture, QUERY, 0, limits.maxQueryCount());
+            assertProblem(fixture.sendRequest(QUERY, ""), ErrorCode.OVERLOADED, "concurrent queries");
+            assertThat(fixture.sendRequest("GET /v1/node", "").statusCode()).isEqualTo(200);
+
+            releaseRequests();
+
+            assertThat(fixture.sendRequest(QUERY, "").statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void limitsUploadsByTheirTotalSize() throws Exception {
+        try (var fixture = new ApiFixture(null, new ApiLimits(1, 1, 8, ImportSession.MAX_CHUNK_BYTES + 4))) {
+            holdRequests(fixture, UPLOAD, ImportSession.MAX_CHUNK_BYTES, 1);
+
+            // The client must receive each refusal although the server does not use the body that is being sent.
+            for (int attempt = 0; attempt < 20; attempt++) {
+                assertProblem(
+                        fixture.startRequest(UPLOAD, createBody(ImportSession.MAX_CHUNK_BYTES))
+                                .join(),
+                        ErrorCode.OVERLOADED,
+                        "bytes in concurrent chunk uploads");
+            }
+            holdRequests(fixture, UPLOAD, 4, 1);
+            releaseRequests();
+        }
+    }
+
+    @Test
+    void refusesOversizedBodies() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            BodyPublisher json = createBody(ApiLimits.MAX_JSON_BYTES + 1);
+            BodyPublisher chunk = createBody(ImportSession.MAX_CHUNK_BYTES + 1);
+            Map<String, List<BodyPublisher>> bodiesByRoute =
+                    Map.of(QUERY, List.of(json, removeLength(json)), UPLOAD, List.of(chunk, removeLength(chunk)));
+
+            bodiesByRoute.forEach((route, bodies) -> bodies.forEach(body -> assertProblem(
+                    fixture.startRequest(route, body).join(), ErrorCode.REQUEST_TOO_LARGE, "exceeds the limit")));
+
+            assertThat(fixture.calls).isEmpty();
+            fixture.startRequest(UPLOAD, removeLength(createBody(100_000))).join();
+            assertThat(fixture.calls).containsExactly("uploadChunk[1,0,\"100000 bytes\"]");
+        }
+    }
+
+    private void holdRequests(ApiFixture fixture, String requestLine, int bodyBytes, int requestCount) {
+        fixture.onCall = method -> {
+            if (!method.equals("getNodeStatus")) {
+                enteredCalls.release();
+                release.join();
+            }
+        };
+        for (int index = 0; index < requestCount; index++) {
+            heldResponses.add(fixture.startRequest(requestLine, createBody(bodyBytes)));
+        }
+        enteredCalls.acquireUninterruptibly(requestCount);
+    }
+
+    private void releaseRequests() {
+        release.complete(null);
+        assertThat(heldResponses).allMatch(response -> response.join().statusCode() < 300);
+    }
+
+    private static BodyPublisher createBody(int byteCount) {
+        return BodyPublishers.ofByteArray(new byte[byteCount]);
+    }
+
+    /** Selects chunked transfer encoding. */
+    private static BodyPublisher removeLength(BodyPublisher body) {
+        return BodyPublishers.fromPublisher(body);
+    }
+}

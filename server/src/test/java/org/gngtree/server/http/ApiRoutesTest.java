@@ -1,0 +1,174 @@
+package org.gngtree.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.server.http.ApiFixture.assertProblem;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.server.config.NodeAddress;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the translation between HTTP and {@link ClusterApi}. */
+class ApiRoutesTest {
+    private static ApiFixture fixture;
+
+    @BeforeAll
+    static void startServer() throws Exception {
+        fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS);
+    }
+
+    @AfterAll
+    static void stopServer() {
+        fixture.close();
+    }
+
+    @BeforeEach
+    void resetFixture() {
+        fixture.calls.clear();
+        fixture.onCall = _ -> {};
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', emptyValue = "", textBlock = """
+                    POST /v1/datasets/d/imports | {"dimension":2,"expected_row_count":5} | 200 | beginImport["d",{"dimension":2,"expected_row_count":5},"key"]
+                    PUT /v1/imports/4/chunks/2 | 12345678 | 204 | uploadChunk[4,2,"8 bytes"]
+                    POST /v1/imports/4/commit?chunk_count=3 | '' | 200 | commitImport[4,3]
+                    DELETE /v1/imports/4 | '' | 204 | abortImport[4]
+                    POST /v1/datasets/d/generate | {"count":9,"distribution":"x","seed":1} | 200 | generateDataset["d",{"count":9,"distribution":"x","seed":1},"key"]
+                    GET /v1/datasets | '' | 200 | listDatasets
+                    GET /v1/datasets/a%20b | '' | 200 | getDataset["a b"]
+                    DELETE /v1/datasets/d | '' | 204 | deleteDataset["d"]
+                    PUT /v1/datasets/d/retention?version_count=3 | '' | 200 | setRetention["d",3]
+                    POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,"key"]
+                    POST /v1/datasets/d/builds | {"seed":2,"leaf_size":8} | 202 | submitBuild["d",{"seed":2,"leaf_size":8},"key"]
+                    POST /v1/datasets/d/builds | '' | 202 | submitBuild["d",{},"key"]
+                    GET /v1/builds/5 | '' | 200 | getBuild[5]
+                    GET /v1/builds | '' | 200 | listBuilds
+                    POST /v1/builds/5/cancel | '' | 200 | cancelBuild[5]
+                    POST /v1/datasets/d/query | {"type":"knn","vector":[1],"min_version":2} | 200 | runQuery["d",{"type":"knn","vector":[1.0],"min_version":2}]
+                    POST /v1/datasets/d/scan | {"type":"box"} | 200 | runScan["d",{"type":"box"}]
+                    POST /v1/datasets/d/verify | '' | 200 | verifyVersion["d",null]
+                    POST /v1/datasets/d/verify?version=2 | '' | 200 | verifyVersion["d",2]
+                    GET /v1/node | '' | 200 | getNodeStatus
+                    GET /v1/cluster | '' | 200 | getClusterStatus
+                    PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true]
+                    DELETE /v1/nodes/w | '' | 204 | removeNode["w"]
+                    """)
+    void callsTheOperationOfEachRoute(String requestLine, String body, int expectedStatus, String expectedCall) {
+        HttpResponse<String> response = fixture.sendRequest(requestLine, body, "Idempotency-Key", "key");
+
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+        assertThat(fixture.calls).containsExactly(expectedCall);
+    }
+
+    @Test
+    void hasOneRoutePerOperation() {
+        assertThat(ApiRoutes.createRoutes(null)).hasSameSizeAs(ClusterApi.class.getMethods());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"application/json", "application/x-www-form-urlencoded", "text/plain; charset=unknown"})
+    void acceptsJsonWithAnyContentType(String contentType) {
+        HttpResponse<String> response =
+                fixture.sendRequest("POST /v1/datasets/d/query", "\uFEFF{\"k\": 2}\r\n", "Content-Type", contentType);
+
+        assertThat(fixture.calls).containsExactly("runQuery[\"d\",{\"k\":2}]");
+        assertThat(response.headers().firstValue("Content-Type")).contains("application/json");
+        assertThat(response.body())
+                .isEqualTo("{\"version\":3,\"ids\":[7,9],\"squared_distances\":[0.1,2.0],\"elapsed_seconds\":0.5}");
+    }
+
+    @Test
+    void wrapsListsInAnObject() {
+        assertThat(fixture.sendRequest("GET /v1/builds", "").body()).isEqualTo("{\"builds\":[]}");
+        assertThat(fixture.sendRequest("GET /v1/datasets", "").body()).isEqualTo("{\"datasets\":[]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    POST /v1/datasets/d/query | {"kk": 1} | field 'kk' is unknown; the fields are after_id, k,
+                    POST /v1/datasets/d/query | {"k": 1.5} | field 'k' must be a 32-bit integer
+                    POST /v1/datasets/d/query | {"k": 99999999999} | field 'k' must be a 32-bit integer
+                    POST /v1/datasets/d/query | {"vector": [1, "x"]} | field 'vector[1]' must be a number
+                    POST /v1/datasets/d/query | {"vector": [1, null]} | field 'vector[1]' must be
+                    POST /v1/datasets/d/query | {"vector": [[1]]} | field 'vector[0]' must be a number
+                    POST /v1/datasets/d/query | {"vector": 1} | field 'vector' must be an array of numbers
+                    POST /v1/datasets/d/query | {"vector": [NaN]} | malformed JSON at line 1
+                    POST /v1/datasets/d/query | {"vector": [1, | malformed JSON at line 1
+                    POST /v1/datasets/d/query | {"vector": [1} | malformed JSON at line 1
+                    POST /v1/datasets/d/query | /* note */ {} | malformed JSON at line 1
+                    POST /v1/datasets/d/query | [] | exactly one JSON object
+                    POST /v1/datasets/d/query | {} {} | exactly one JSON object
+                    POST /v1/datasets/d/query | null | must be a JSON object
+                    POST /v1/datasets/d/query?version=2 | {} | query parameter 'version' is unknown
+                    POST /v1/datasets/d/generate | {"seed": 1} | field 'count' must be a 64-bit integer
+                    POST /v1/datasets/d/rollback | {} | query parameter 'version' is required
+                    GET /v1/builds/first | `` | parameter 'id' must be a 64-bit integer, not 'first'
+                    PUT /v1/nodes/w/draining?enabled=yes | `` | parameter 'enabled' must be true or false
+                    GET /v1/datasets/a%00b | `` | ``
+                    """)
+    void namesTheCauseOfAnInvalidRequest(String requestLine, String body, String expectedDetail) {
+        assertProblem(fixture.sendRequest(requestLine, body), ErrorCode.INVALID_REQUEST, expectedDetail);
+        assertThat(fixture.calls).isEmpty();
+    }
+
+    @Test
+    void refusesOverlongIdempotencyKey() {
+        assertProblem(
+                fixture.sendRequest("POST /v1/datasets/d/builds", "", "Idempotency-Key", "k".repeat(256)),
+                ErrorCode.INVALID_REQUEST,
+                "Idempotency-Key");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET /", "GET /v2/builds", "GET /v1/datasets/d/query", "PATCH /v1/builds"})
+    void reportsUnknownRouteAsProblem(String requestLine) {
+        assertProblem(fixture.sendRequest(requestLine, ""), ErrorCode.NOT_FOUND, "no route matches " + requestLine);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void reportsErrorOfOperationAsProblem(ErrorCode code) {
+        fixture.onCall = _ -> {
+            throw new ApiException(code, "planted <error>");
+        };
+
+        HttpResponse<String> response = fixture.sendRequest("GET /v1/builds/1", "");
+
+        assertProblem(response, code, "planted <error>");
+        assertThat(response.headers().firstValue("Retry-After").isPresent()).isEqualTo(code.isRetryable());
+    }
+
+    @Test
+    void reportsDefectsAsProblems() {
+        fixture.onCall = _ -> {
+            throw new IllegalStateException("planted exception");
+        };
+        assertProblem(fixture.sendRequest("GET /v1/builds/1", ""), ErrorCode.INTERNAL, "planted exception");
+
+        fixture.onCall = _ -> {
+            throw new AssertionError("planted error");
+        };
+        assertProblem(fixture.sendRequest("GET /v1/builds/1", ""), ErrorCode.INTERNAL, "planted error");
+    }
+
+    @Test
+    void namesThePortThatIsInUse() {
+        var options = new HttpOptions(NodeAddress.LOOPBACK_HOST, fixture.getPort(), null, ApiFixture.DEFAULT_LIMITS);
+
+        assertThatThrownBy(() -> ApiServer.start(null, options))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("cannot listen on HTTP port 127.0.0.1:" + fixture.getPort());
+    }
+}
