@@ -84,9 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         // Two reads per turn keep a pass over 1,000 busy connections well below the liveness timeout.
         newChannel
                 .config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(2048, 2048, Integer.getInteger("rb", 128) << 10)
-                                .maxMessagesPerRead(2));
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 2048, 128 << 10).maxMessagesPerRead(2));
         newChannel.pipeline().addLast(reader, this);
         scheduleTick();
     }

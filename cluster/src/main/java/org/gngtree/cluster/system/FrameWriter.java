@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * buffer and therefore a system call.
  */
 final class FrameWriter {
-    static final int BUFFER_BYTES = Integer.getInteger("wb", 128) << 10;
+    static final int BUFFER_BYTES = 128 << 10;
 
     private final Deque<Frame> queue = new ArrayDeque<>();
     private @Nullable Channel channel;

@@ -13,12 +13,12 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The production scheduler: the system clock, virtual threads and one platform thread pool per work class. */
+/**
+ * The production scheduler: the system clock, virtual threads and one platform thread pool per work class. An exception
+ * that ends a thread goes to the default uncaught exception handler of the process.
+ */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SystemScheduler.class);
     private static final int DISK_THREAD_COUNT = 16;
 
     /** More threads than cores let a short query overtake a long one and overlap reads of rows that are not cached. */
@@ -26,11 +26,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final SecureRandom random = new SecureRandom();
-    private final ThreadFactory virtualThreads = Thread.ofVirtual()
-            .name("task-", 0)
-            .uncaughtExceptionHandler(
-                    (thread, failure) -> LOGGER.error("uncaught exception in thread {}", thread.getName(), failure))
-            .factory();
+    private final ThreadFactory virtualThreads =
+            Thread.ofVirtual().name("task-", 0).factory();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
     private final ExecutorService queryPool =
             Executors.newFixedThreadPool(coreCount + EXTRA_QUERY_THREAD_COUNT, createThreadFactory("query"));

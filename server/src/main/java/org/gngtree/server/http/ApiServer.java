@@ -107,7 +107,8 @@ public final class ApiServer implements AutoCloseable {
         var exchange = new Exchange(context);
         exchange.checkQueryParameters(route.queryParameter());
         try {
-            admission.runAdmitted(route.loadClass(), exchange, () -> route.handler().accept(exchange));
+            admission.runAdmitted(
+                    route.loadClass(), exchange, () -> route.handler().accept(exchange));
         } catch (Error error) {
             // Javalin passes only exceptions to its handlers.
             sendInternalError(context, error);

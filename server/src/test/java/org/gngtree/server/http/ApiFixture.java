@@ -1,7 +1,5 @@
 package org.gngtree.server.http;
 
-import java.time.Duration;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -75,8 +74,9 @@ final class ApiFixture implements AutoCloseable {
     CompletableFuture<HttpResponse<String>> startRequest(
             String requestLine, HttpRequest.BodyPublisher body, String... headers) {
         String[] parts = requestLine.split(" ");
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(endpoint + parts[1])).timeout(Duration.ofSeconds(100)).method(parts[0], body);
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint + parts[1]))
+                .timeout(Duration.ofSeconds(100))
+                .method(parts[0], body);
         if (headers.length > 0) {
             request.headers(headers);
         }

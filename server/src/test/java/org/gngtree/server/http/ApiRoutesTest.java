@@ -112,7 +112,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/query | {} {} | exactly one JSON object
                     POST /v1/datasets/d/query | null | must be a JSON object
                     POST /v1/datasets/d/query?version=2 | {} | query parameter 'version' is unknown
-                    POST /v1/datasets/d/generate | {"seed": 1} | field 'count' must be a 64-bit integer
+                    POST /v1/datasets/d/generate | {"count": null} | field 'count' must be a 64-bit integer
                     POST /v1/datasets/d/rollback | {} | query parameter 'version' is required
                     GET /v1/builds/first | `` | parameter 'id' must be a 64-bit integer, not 'first'
                     PUT /v1/nodes/w/draining?enabled=yes | `` | parameter 'enabled' must be true or false

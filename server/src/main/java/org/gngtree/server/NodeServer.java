@@ -1,0 +1,168 @@
+package org.gngtree.server;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.raft.RatisLog;
+import org.gngtree.cluster.raft.RatisOptions;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.system.DirectoryDisk;
+import org.gngtree.cluster.system.MutualTls;
+import org.gngtree.cluster.system.NettyTransport;
+import org.gngtree.cluster.system.SystemScheduler;
+import org.gngtree.cluster.system.TransportOptions;
+import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.search.ShardSearcher;
+import org.gngtree.server.config.ClusterConfiguration;
+import org.gngtree.server.config.ConfigurationDirectory;
+import org.gngtree.server.config.NodeConfiguration;
+import org.gngtree.server.config.SecurityConfiguration;
+import org.gngtree.server.http.ApiLimits;
+import org.gngtree.server.http.ApiServer;
+import org.gngtree.server.http.HttpOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the process of one node from its configuration. A node has no shutdown procedure: any signal may end it. */
+public final class NodeServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+    private final ConfigurationDirectory files;
+    private final ClusterConfiguration configuration;
+    private final NodeConfiguration node;
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+
+    private NodeServer(Path configurationDirectory, String nodeName) throws IOException {
+        files = new ConfigurationDirectory(configurationDirectory);
+        configuration = ClusterConfiguration.read(configurationDirectory);
+        node = configuration.getNode(nodeName);
+    }
+
+    /**
+     * Runs the node {@code nodeName} until the process ends. A fatal error ends the process with exit code 1.
+     *
+     * @throws IOException if the node cannot start; the caller must then end the process
+     */
+    public static void run(Path configurationDirectory, String nodeName, Path dataDirectory) throws IOException {
+        var server = new NodeServer(configurationDirectory, nodeName);
+        try (DataDirectory directory = DataDirectory.open(dataDirectory, server.configuration.clusterId(), nodeName)) {
+            Thread.setDefaultUncaughtExceptionHandler(NodeServer::handleUncaughtFailure);
+            server.startNode(directory);
+            new CompletableFuture<Void>().join();
+        }
+    }
+
+    /**
+     * Applies {@link RatisLog#forceRecovery} to the stopped coordinator {@code nodeName}.
+     *
+     * @return a description of the last log entry that was kept
+     */
+    public static String forceRecovery(Path configurationDirectory, String nodeName, Path dataDirectory)
+            throws IOException {
+        var server = new NodeServer(configurationDirectory, nodeName);
+        if (server.node.role() != NodeRole.COORDINATOR) {
+            throw new IllegalArgumentException("node %s is not a coordinator".formatted(nodeName));
+        }
+        try (DataDirectory directory = DataDirectory.open(dataDirectory, server.configuration.clusterId(), nodeName)) {
+            return RatisLog.forceRecovery(server.createRatisOptions(directory));
+        }
+    }
+
+    private void startNode(DataDirectory directory) throws IOException {
+        SecurityConfiguration tokens = configuration.security();
+        HttpOptions.Security security =
+                tokens == null ? null : new HttpOptions.Security(files.readCredentials(node.name()), tokens);
+        var scheduler = new SystemScheduler();
+        var transport = new NettyTransport(TransportOptions.createDefault(
+                configuration.clusterId(),
+                node.getTransportAddress(),
+                node.getBindHost(),
+                security == null ? null : MutualTls.create(security.credentials())));
+        String endpoint = configuration.getEndpoint(node);
+        var clusterNode = new ClusterNode(
+                new NodeDescriptor(node.name(), node.role(), node.zone(), node.getTransportAddress(), endpoint),
+                createSettings(),
+                new NodeRuntime(scheduler, transport, new DirectoryDisk(directory.getBlobDirectory())),
+                node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory)) : null);
+        clusterNode.start();
+        ApiServer.start(
+                clusterNode.getApi(),
+                new HttpOptions(node.getBindHost(), node.port(), security, ApiLimits.createDefault(heapBytes)));
+        LOGGER.info(
+                "{} listens on {} (cores: {}, heap: {} MiB, kernels: {})",
+                node.name(),
+                endpoint,
+                scheduler.getCoreCount(),
+                heapBytes >> 20,
+                Kernels.getName());
+        if (node.role() == NodeRole.WORKER) {
+            scheduler.startThread(() -> warmUpKernels(scheduler));
+        }
+    }
+
+    private ClusterSettings createSettings() {
+        List<String> coordinatorAddresses = configuration.getNodes(NodeRole.COORDINATOR).stream()
+                .map(NodeConfiguration::getTransportAddress)
+                .toList();
+        return ClusterSettings.createDefault(
+                        coordinatorAddresses,
+                        configuration.getNodes(NodeRole.WORKER).size(),
+                        heapBytes)
+                .withMaintenance(
+                        Duration.ofSeconds(configuration.repairDelaySeconds()),
+                        Duration.ofSeconds(configuration.scrubIntervalSeconds()));
+    }
+
+    private RatisOptions createRatisOptions(DataDirectory directory) {
+        List<RatisOptions.Member> members = configuration.getNodes(NodeRole.COORDINATOR).stream()
+                .map(member ->
+                        new RatisOptions.Member(member.name(), member.getRaftAddress(), member.getTransportAddress()))
+                .toList();
+        RatisOptions.Tls tls = configuration.security() == null
+                ? null
+                : new RatisOptions.Tls(
+                        files.getCaCertificateFile(),
+                        files.getNodeCertificateFile(node.name()),
+                        files.getNodeKeyFile(node.name()));
+        return new RatisOptions(
+                node.name(),
+                configuration.clusterId(),
+                directory.getRaftDirectory(),
+                node.getBindHost(),
+                members,
+                tls,
+                NodeServer::haltProcess);
+    }
+
+    /** Vector API code is many times slower until the JIT compiler has optimized it. */
+    private static void warmUpKernels(Scheduler scheduler) {
+        scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+            ShardSearcher.warmUp();
+            Kernels.warmUp();
+            return true;
+        });
+    }
+
+    /** An error such as OutOfMemoryError may have ended a service loop, which only a restart brings back. */
+    private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+        try {
+            LOGGER.error("uncaught exception in thread {}", thread.getName(), failure);
+        } finally {
+            if (failure instanceof Error) {
+                haltProcess();
+            }
+        }
+    }
+
+    /** Skips shutdown hooks, which could block on the component that failed. */
+    private static void haltProcess() {
+        Runtime.getRuntime().halt(1);
+    }
+}
