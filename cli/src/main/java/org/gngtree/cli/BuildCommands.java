@@ -1,0 +1,94 @@
+package org.gngtree.cli;
+
+import java.util.Map;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.cli.console.Console;
+import org.gngtree.client.GngTreeClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "build", description = "Submit and follow index builds.", synopsisSubcommandLabel = "COMMAND")
+final class BuildCommands {
+    private static final String WAIT_DESCRIPTION =
+            "Show progress until the build ends, and fail unless it is committed.";
+
+    private final Console console;
+
+    BuildCommands(Console console) {
+        this.console = console;
+    }
+
+    @Command(name = "submit", description = "Queue a build of the dataset's current rows.")
+    void submitBuild(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Mixin TreeOptions tree,
+            @Option(
+                            names = "--partitions",
+                            paramLabel = "P",
+                            description = "The number of input slices; it does not affect the tree.")
+                    @Nullable
+                    Integer partitionCount,
+            @Option(
+                            names = "--idempotency-key",
+                            paramLabel = "KEY",
+                            description = "Submissions with the same key create one build.")
+                    @Nullable
+                    String idempotencyKey,
+            @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean wait,
+            @Mixin ConnectionOptions connection)
+            throws InterruptedException {
+        try (GngTreeClient client = connection.createClient()) {
+            BuildRequest request = new BuildRequest(tree.seed, partitionCount, tree.leafSize);
+            printBuild(client, client.submitBuild(name, request, idempotencyKey), wait);
+        }
+    }
+
+    @Command(name = "status", description = "Show a build.")
+    void showBuild(
+            @Parameters(paramLabel = "ID", description = "The build.") long buildId,
+            @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean wait,
+            @Mixin ConnectionOptions connection)
+            throws InterruptedException {
+        try (GngTreeClient client = connection.createClient()) {
+            printBuild(client, client.getBuild(buildId), wait);
+        }
+    }
+
+    @Command(name = "list", description = "List the builds in submission order.")
+    void listBuilds(@Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(
+                    Map.of("builds", client.listBuilds()),
+                    "id",
+                    "dataset",
+                    "row_count",
+                    "state",
+                    "progress",
+                    "phase",
+                    "version",
+                    "elapsed_seconds");
+        }
+    }
+
+    @Command(name = "cancel", description = "Cancel a queued or running build.")
+    void cancelBuild(
+            @Parameters(paramLabel = "ID", description = "The build.") long buildId,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.cancelBuild(buildId));
+        }
+    }
+
+    private void printBuild(ClusterApi client, BuildStatus build, boolean wait) throws InterruptedException {
+        BuildStatus status = wait ? BuildMonitor.awaitBuild(client, build, console) : build;
+        console.printResult(status);
+        if (wait) {
+            BuildMonitor.checkCommitted(status);
+        }
+    }
+}

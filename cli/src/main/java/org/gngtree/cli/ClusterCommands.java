@@ -1,0 +1,94 @@
+package org.gngtree.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.gngtree.cli.console.Console;
+import org.gngtree.cli.loopback.ClusterShape;
+import org.gngtree.cli.loopback.LoopbackCluster;
+import org.gngtree.cli.loopback.LoopbackStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "cluster",
+        description = "Run a cluster on this machine, one process per node.",
+        synopsisSubcommandLabel = "COMMAND")
+final class ClusterCommands {
+    static final int DEFAULT_TIMEOUT_SECONDS = 180;
+    private static final String DIRECTORY_DESCRIPTION = "Holds the cluster's configuration, data and logs.";
+
+    private final Console console;
+
+    ClusterCommands(Console console) {
+        this.console = console;
+    }
+
+    @Command(
+            name = "start",
+            description = "Create the cluster if needed, start the nodes that are down and wait until ready.")
+    void startCluster(
+            @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
+                    Path directory,
+            @Option(
+                            names = "--workers",
+                            paramLabel = "N",
+                            description = "Default: " + ClusterShape.DEFAULT_WORKER_COUNT
+                                    + ". A larger number adds workers to an existing cluster.")
+                    @Nullable
+                    Integer workerCount,
+            @Option(
+                            names = "--coordinators",
+                            paramLabel = "N",
+                            description = "Default: " + ClusterShape.DEFAULT_COORDINATOR_COUNT + ".")
+                    @Nullable
+                    Integer coordinatorCount,
+            @Option(
+                            names = "--zones",
+                            paramLabel = "N",
+                            description = "Spread new nodes over this many failure zones. Default: one zone.")
+                    @Nullable
+                    Integer zoneCount,
+            @Option(
+                            names = "--port",
+                            paramLabel = "P",
+                            description = "The first port; each node takes three. Default: a free range.")
+                    @Nullable
+                    Integer firstPort,
+            @Option(
+                            names = "--timeout",
+                            paramLabel = "SECONDS",
+                            defaultValue = "" + DEFAULT_TIMEOUT_SECONDS,
+                            description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds)
+            throws IOException, InterruptedException {
+        ClusterShape shape = new ClusterShape(coordinatorCount, workerCount, zoneCount, firstPort);
+        printStatus(LoopbackCluster.startCluster(directory, shape, Duration.ofSeconds(timeoutSeconds)));
+    }
+
+    @Command(name = "status", description = "Show the nodes and their processes.")
+    void showCluster(
+            @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
+                    Path directory)
+            throws IOException {
+        try (LoopbackCluster cluster = LoopbackCluster.open(directory)) {
+            printStatus(cluster.getStatus());
+        }
+    }
+
+    @Command(name = "stop", description = "End the processes and keep the data.")
+    void stopCluster(
+            @Option(names = "--directory", required = true, paramLabel = "D", description = DIRECTORY_DESCRIPTION)
+                    Path directory)
+            throws IOException, InterruptedException {
+        try (LoopbackCluster cluster = LoopbackCluster.open(directory)) {
+            cluster.stopNodes();
+            printStatus(cluster.getStatus());
+        }
+    }
+
+    private void printStatus(LoopbackStatus status) {
+        console.printResult(status, "name", "role", "zone", "state", "leader", "pid", "data_directory");
+    }
+}

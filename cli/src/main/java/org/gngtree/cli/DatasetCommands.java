@@ -1,0 +1,132 @@
+package org.gngtree.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.cli.console.Console;
+import org.gngtree.cli.console.ProgressRowSource;
+import org.gngtree.client.DatasetImport;
+import org.gngtree.client.GngTreeClient;
+import org.gngtree.core.data.RowSource;
+import org.gngtree.formats.InvalidVectorFileException;
+import org.gngtree.formats.VectorFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "dataset", description = "Import, generate and manage datasets.", synopsisSubcommandLabel = "COMMAND")
+final class DatasetCommands {
+    private static final int IMPORT_BLOCK_BYTES = 1 << 20;
+
+    private final Console console;
+
+    DatasetCommands(Console console) {
+        this.console = console;
+    }
+
+    @Command(name = "import", description = "Create a dataset or append to it: all files or none.")
+    void importFiles(
+            @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.") String name,
+            @Parameters(
+                            index = "1..*",
+                            arity = "1..*",
+                            paramLabel = "FILE",
+                            description = ".fbin, .fvecs or .npy files. Ids continue in this order.")
+                    List<Path> files,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        RowSource rows = new ProgressRowSource(VectorFiles.open(files), console, "import");
+        int dimension = rows.getDimension();
+        try (GngTreeClient client = connection.createClient()) {
+            checkDimension(client, name, files.getFirst(), dimension);
+            try (DatasetImport upload =
+                    DatasetImport.begin(client, name, new ImportRequest(dimension, rows.getRowCount()))) {
+                rows.readBlocks(
+                        IMPORT_BLOCK_BYTES / (dimension * Float.BYTES),
+                        block -> upload.addRows(block.getValues(), block.getRowCount()));
+                console.printResult(upload.commitRows());
+            }
+        }
+    }
+
+    @Command(name = "generate", description = "Append synthetic rows, which the workers generate in parallel.")
+    void generateRows(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Mixin GeneratorOptions generatorOptions,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.generateDataset(name, generatorOptions.createRequest(), null));
+        }
+    }
+
+    @Command(name = "list", description = "List the datasets.")
+    void listDatasets(@Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(Map.of("datasets", client.listDatasets()));
+        }
+    }
+
+    @Command(name = "status", description = "Show a dataset and its retained versions.")
+    void showDataset(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.getDataset(name));
+        }
+    }
+
+    @Command(name = "delete", description = "Delete a dataset with its rows and all its versions.")
+    void deleteDataset(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            client.deleteDataset(name);
+            console.printResult(Map.of("deleted", name));
+        }
+    }
+
+    @Command(name = "retention", description = "Set how many versions are kept.")
+    void setRetention(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(
+                            names = "--versions",
+                            required = true,
+                            paramLabel = "N",
+                            description = "The number of most recent versions to keep.")
+                    int versionCount,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.setRetention(name, versionCount));
+        }
+    }
+
+    @Command(name = "rollback", description = "Publish a retained version again, under a new version number.")
+    void rollBackDataset(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Option(names = "--version", required = true, paramLabel = "V", description = "The retained version.")
+                    long version,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.rollBackDataset(name, version, null));
+        }
+    }
+
+    /** The cluster refuses another dimension too, but cannot name the file. */
+    private static void checkDimension(ClusterApi client, String name, Path file, int dimension)
+            throws InvalidVectorFileException {
+        for (DatasetStatus dataset : client.listDatasets()) {
+            if (dataset.name().equals(name) && dataset.dimension() != dimension) {
+                throw new InvalidVectorFileException(
+                        file,
+                        0,
+                        "has dimension %d, but dataset %s has dimension %d"
+                                .formatted(dimension, name, dataset.dimension()));
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package org.gngtree.cli;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.formats.Distribution;
+import org.gngtree.formats.RowGenerator;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The options that describe synthetic rows. */
+final class GeneratorOptions {
+    @Option(
+            names = "--count",
+            required = true,
+            paramLabel = "N",
+            converter = CountConverter.class,
+            description = "The number of rows, such as 1000000, 1e6 or 1M (suffixes K, M and B).")
+    long rowCount;
+
+    @Option(
+            names = "--distribution",
+            paramLabel = "NAME",
+            description = "skewed (default), balanced, manifold, duplicates or uniform.")
+    String distribution = "skewed";
+
+    @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
+    long seed = 1;
+
+    @Option(names = "--dimension", paramLabel = "D", description = "1 to 2048. Default: 64.")
+    int dimension = 64;
+
+    @Option(names = "--sorted", description = "Store the rows in cluster order.")
+    boolean sorted;
+
+    GenerateRequest createRequest() {
+        return new GenerateRequest(rowCount, Distribution.parse(distribution).getName(), seed, dimension, sorted);
+    }
+
+    RowGenerator createGenerator() {
+        return RowGenerator.create(Distribution.parse(distribution), seed, rowCount, dimension, sorted);
+    }
+
+    /** Parses a whole number with optional digit grouping, exponent or suffix. */
+    static final class CountConverter implements CommandLine.ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            String number = text.toUpperCase(Locale.ROOT)
+                    .replaceAll("[_,](?=\\d{3}(\\D|$))", "")
+                    .replaceFirst("K$", "E3")
+                    .replaceFirst("M$", "E6")
+                    .replaceFirst("B$", "E9");
+            try {
+                return new BigDecimal(number).longValueExact();
+            } catch (NumberFormatException | ArithmeticException exception) {
+                throw new CommandLine.TypeConversionException(
+                        "'" + text + "' is not a whole number such as 1000000, 1e6 or 1M");
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package org.gngtree.cli;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.gngtree.cli.console.Console;
+import org.gngtree.cli.console.ProgressRowSource;
+import org.gngtree.cli.query.LocalQueries;
+import org.gngtree.cli.query.QueryFile;
+import org.gngtree.core.data.RowSource;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.local.LocalBuildResult;
+import org.gngtree.core.local.LocalBuilder;
+import org.gngtree.core.shard.LocalIndex;
+import org.gngtree.formats.VectorFiles;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "local",
+        description = "Build and query in this process, without a cluster.",
+        synopsisSubcommandLabel = "COMMAND")
+final class LocalCommands {
+    private static final String FILES_DESCRIPTION = ".fbin, .fvecs or .npy files. Ids continue in this order.";
+    private static final String THREADS_DESCRIPTION = "Default: one per processor.";
+    private static final int MAX_THREAD_COUNT = 4096;
+
+    private final Console console;
+
+    private record BuildResult(@JsonUnwrapped LocalBuildResult result, double totalSeconds) {}
+
+    LocalCommands(Console console) {
+        this.console = console;
+    }
+
+    @Command(name = "build", description = "Build an index in a directory. It has the same tree as a cluster's.")
+    void buildIndex(
+            @Parameters(arity = "1..*", paramLabel = "FILE", description = FILES_DESCRIPTION) List<Path> files,
+            @Option(names = "--output", required = true, paramLabel = "DIR", description = "The directory to create.")
+                    Path outputDirectory,
+            @Mixin TreeOptions tree,
+            @Option(names = "--threads", paramLabel = "T", description = THREADS_DESCRIPTION) @Nullable
+                    Integer threadCount)
+            throws IOException {
+        long startNanos = System.nanoTime();
+        LocalBuildResult result = LocalBuilder.build(
+                VectorFiles.open(files),
+                new TreeParameters(tree.seed, tree.leafSize),
+                outputDirectory,
+                resolveThreadCount(threadCount),
+                Runtime.getRuntime().maxMemory() / 2);
+        console.printResult(new BuildResult(result, (System.nanoTime() - startNanos) / 1e9));
+    }
+
+    @Command(name = "query", description = "Answer queries from a local index, one at a time.")
+    void queryIndex(
+            @Parameters(paramLabel = "DIR", description = "The output of 'local build'.") Path indexDirectory,
+            @Mixin QueryFileOption queryFile,
+            @Option(names = "--threads", paramLabel = "T", description = THREADS_DESCRIPTION) @Nullable
+                    Integer threadCount)
+            throws IOException {
+        List<QueryFile.Line> queries = queryFile.readQueries();
+        try (LocalIndex index = LocalIndex.open(indexDirectory)) {
+            LocalQueries.searchIndex(index, queries, resolveThreadCount(threadCount), console::printJsonLine);
+        }
+    }
+
+    @Command(name = "scan", description = "Answer queries by the reference full scan of vector files.")
+    void scanFiles(
+            @Parameters(arity = "1..*", paramLabel = "FILE", description = FILES_DESCRIPTION) List<Path> files,
+            @Mixin QueryFileOption queryFile)
+            throws IOException {
+        RowSource rows = new ProgressRowSource(VectorFiles.open(files), console, "scan");
+        LocalQueries.scanRows(rows, queryFile.readQueries(), console::printJsonLine);
+    }
+
+    private static int resolveThreadCount(@Nullable Integer requestedCount) {
+        if (requestedCount == null) {
+            return Runtime.getRuntime().availableProcessors();
+        }
+        if (requestedCount < 1 || requestedCount > MAX_THREAD_COUNT) {
+            throw new IllegalArgumentException(
+                    "--threads must be 1 to " + MAX_THREAD_COUNT + ", got " + requestedCount);
+        }
+        return requestedCount;
+    }
+}

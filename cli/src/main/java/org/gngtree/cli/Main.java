@@ -1,0 +1,107 @@
+package org.gngtree.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import org.gngtree.cli.console.Console;
+import org.gngtree.cli.console.ErrorMessages;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code gngtree} command. The exit status is 0 on success, 1 on failure and 2 on invalid arguments. */
+@Command(
+        name = "gngtree",
+        description = "Builds and queries a growing-neural-gas cluster tree with exact search.",
+        synopsisSubcommandLabel = "COMMAND",
+        versionProvider = Main.VersionProvider.class)
+public final class Main {
+    private static final String PROGRAM_NAME = "gngtree";
+
+    private final Console console;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release number.")
+    boolean versionRequested;
+
+    @Option(names = "--stack-trace", scope = ScopeType.INHERIT, description = "Print the stack trace of a failure.")
+    boolean stackTraceRequested;
+
+    private Main(Console console) {
+        this.console = console;
+    }
+
+    public static void main(String[] arguments) {
+        // Unlike System.out, a writer on the descriptor reports write errors such as a full disk.
+        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, StandardCharsets.UTF_8);
+        PrintWriter err = new PrintWriter(System.err, false, StandardCharsets.UTF_8);
+        System.exit(runCommand(arguments, out, err));
+    }
+
+    /** Runs one command and returns its exit status. */
+    static int runCommand(String[] arguments, PrintWriter out, PrintWriter err) {
+        Console console = new Console(out, err, Boolean.getBoolean("gngtree.terminal"));
+        Main main = new Main(console);
+        CommandLine commandLine = new CommandLine(main)
+                .addSubcommand(new DemoCommand(console))
+                .addSubcommand(new ClusterCommands(console))
+                .addSubcommand(new DatasetCommands(console))
+                .addSubcommand(new BuildCommands(console))
+                .addSubcommand(new QueryCommand.Search(console))
+                .addSubcommand(new QueryCommand.Scan(console))
+                .addSubcommand(new VerifyCommand(console))
+                .addSubcommand(new NodeCommands(console))
+                .addSubcommand(new LocalCommands(console))
+                .addSubcommand(new GenerateCommand(console))
+                .addSubcommand(new InitCommand(console))
+                .addSubcommand(new ServerCommand.Coordinator(console))
+                .addSubcommand(new ServerCommand.Worker())
+                .setOut(out)
+                .setErr(err)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(100)
+                .setUsageHelpLongOptionsMaxWidth(30)
+                .setParameterExceptionHandler((exception, _) -> main.reportUsageError(exception))
+                .setExecutionExceptionHandler((exception, _, _) -> main.reportFailure(exception, err));
+        try {
+            return commandLine.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+        } catch (OutOfMemoryError error) {
+            return main.reportFailure(error, err);
+        }
+    }
+
+    @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print the result as one JSON object.")
+    void setJson(boolean json) {
+        console.setJson(json);
+    }
+
+    private int reportUsageError(CommandLine.ParameterException exception) {
+        String command = exception.getCommandLine().getCommandSpec().qualifiedName();
+        console.printMessage("%s: %s (see '%s --help')".formatted(PROGRAM_NAME, exception.getMessage(), command));
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private int reportFailure(Throwable failure, PrintWriter err) {
+        if (stackTraceRequested) {
+            failure.printStackTrace(err);
+        }
+        console.printMessage(PROGRAM_NAME + ": " + ErrorMessages.describeFailure(failure));
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    /** Reads the release number from the jar's manifest. */
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {PROGRAM_NAME + " " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package org.gngtree.cli;
+
+import java.util.Map;
+import org.gngtree.cli.console.Console;
+import org.gngtree.client.GngTreeClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "List, drain and remove the nodes of a cluster.",
+        synopsisSubcommandLabel = "COMMAND")
+final class NodeCommands {
+    private final Console console;
+
+    private record DrainResult(String name, boolean draining) {}
+
+    NodeCommands(Console console) {
+        this.console = console;
+    }
+
+    @Command(name = "list", description = "Show the leader's view of the nodes and of replication.")
+    void listNodes(@Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.getClusterStatus());
+        }
+    }
+
+    @Command(name = "status", description = "Show the first node that answers. Needs no coordinator.")
+    void showNode(@Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.getNodeStatus());
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description = "Move all data off a worker. It is empty once 'node list' shows a blob count of 0.")
+    void drainWorker(
+            @Parameters(paramLabel = "NAME", description = "The worker.") String name,
+            @Option(names = "--cancel", description = "Let the worker store data again.") boolean cancel,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            client.setDraining(name, !cancel);
+            console.printResult(new DrainResult(name, !cancel));
+        }
+    }
+
+    @Command(name = "remove", description = "Forget a stopped node, and declare the data on its disk lost.")
+    void removeNode(
+            @Parameters(paramLabel = "NAME", description = "The node.") String name,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            client.removeNode(name);
+            console.printResult(Map.of("removed", name));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package org.gngtree.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cli.console.Console;
+import org.gngtree.client.GngTreeClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sends the queries of a file to a cluster, several at a time, and prints the answers in the file's order. */
+@SuppressWarnings("NullAway.Init") // Picocli sets parameters and mixins.
+abstract sealed class QueryCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String dataset;
+
+    @Mixin
+    QueryFileOption queryFile;
+
+    @Option(
+            names = "--version",
+            paramLabel = "V",
+            description = "The version for queries that name none. Default: the latest.")
+    @Nullable
+    Long version;
+
+    @Option(
+            names = "--min-version",
+            paramLabel = "V",
+            description = "The oldest version that may answer queries that name none.")
+    @Nullable
+    Long minVersion;
+
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            description = "The number of queries in flight. Default: ${DEFAULT-VALUE}.")
+    int concurrency = 4;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    QueryCommand(Console console) {
+        this.console = console;
+    }
+
+    abstract Answer sendQuery(ClusterApi client, QueryRequest request);
+
+    @Override
+    public Integer call() throws IOException {
+        if (concurrency < 1) {
+            throw new IllegalArgumentException("--concurrency must be at least 1, got " + concurrency);
+        }
+        try (GngTreeClient client = connection.createClient()) {
+            queryFile.readQueries().stream()
+                    .gather(Gatherers.mapConcurrent(
+                            concurrency,
+                            line -> line.applyAction(request -> sendQuery(client, applyVersionOptions(request)))))
+                    .forEachOrdered(console::printJsonLine);
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private QueryRequest applyVersionOptions(QueryRequest request) {
+        boolean namesVersion = request.version() != null || request.minVersion() != null;
+        return namesVersion ? request : request.withVersion(version).withMinVersion(minVersion);
+    }
+
+    @Command(name = "query", description = "Answer queries from the index, one JSON answer per line.")
+    static final class Search extends QueryCommand {
+        Search(Console console) {
+            super(console);
+        }
+
+        @Override
+        Answer sendQuery(ClusterApi client, QueryRequest request) {
+            return client.runQuery(dataset, request);
+        }
+    }
+
+    @Command(name = "scan", description = "Answer queries by a full scan of a version's input, without the index.")
+    static final class Scan extends QueryCommand {
+        Scan(Console console) {
+            super(console);
+        }
+
+        @Override
+        Answer sendQuery(ClusterApi client, QueryRequest request) {
+            return client.runScan(dataset, request);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package org.gngtree.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cli.console.Console;
+import org.gngtree.server.NodeServer;
+import org.gngtree.server.config.ClusterConfiguration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground until the process is ended. */
+@SuppressWarnings("NullAway.Init") // Picocli sets required options.
+abstract sealed class ServerCommand implements Callable<Integer> {
+    private final NodeRole role;
+
+    @Option(
+            names = "--configuration",
+            required = true,
+            paramLabel = "D",
+            description = "The directory that 'gngtree init' created, or a copy of it.")
+    Path configurationDirectory;
+
+    @Option(names = "--name", required = true, paramLabel = "NAME", description = "The node's name in cluster.json.")
+    String name;
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds this node's data; created if missing.")
+    Path dataDirectory;
+
+    ServerCommand(NodeRole role) {
+        this.role = role;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        NodeRole configuredRole =
+                ClusterConfiguration.read(configurationDirectory).getNode(name).role();
+        if (configuredRole != role) {
+            throw new CommandFailure("%s is a %2$s; start it with 'gngtree %2$s'"
+                    .formatted(name, configuredRole.name().toLowerCase(Locale.ROOT)));
+        }
+        runNode();
+        return CommandLine.ExitCode.OK;
+    }
+
+    void runNode() throws IOException {
+        NodeServer.run(configurationDirectory, name, dataDirectory);
+    }
+
+    @Command(name = "coordinator", description = "Run a coordinator in the foreground.")
+    static final class Coordinator extends ServerCommand {
+        private final Console console;
+
+        @Option(
+                names = "--force-recovery",
+                description =
+                        "After a permanent loss of the quorum: make this stopped coordinator the only voter, and exit. Changes that are not in its log are lost.")
+        boolean forceRecovery;
+
+        Coordinator(Console console) {
+            super(NodeRole.COORDINATOR);
+            this.console = console;
+        }
+
+        @Override
+        void runNode() throws IOException {
+            if (forceRecovery) {
+                console.printResult(
+                        Map.of("last_entry", NodeServer.forceRecovery(configurationDirectory, name, dataDirectory)));
+            } else {
+                super.runNode();
+            }
+        }
+    }
+
+    @Command(name = "worker", description = "Run a worker in the foreground.")
+    static final class Worker extends ServerCommand {
+        Worker() {
+            super(NodeRole.WORKER);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package org.gngtree.cli.loopback;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cli.loopback.LoopbackStatus.State;
+
+/** One run of {@code cluster start}: starts each node that is down and waits until the cluster is ready. */
+final class ClusterStarter {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** How long to wait for a silent node that was already running, and for a dying process to release its ports. */
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+
+    private static final long MIN_HEAP_MEBIBYTES = 512;
+    private static final long MAX_HEAP_MEBIBYTES = 4096;
+
+    private final LoopbackCluster cluster;
+    private final List<NodeProcess> nodes;
+    private final Map<NodeProcess, Process> startedProcesses = new LinkedHashMap<>();
+    private final long startNanos = System.nanoTime();
+
+    ClusterStarter(LoopbackCluster cluster, List<NodeProcess> nodes) {
+        this.cluster = cluster;
+        this.nodes = nodes;
+    }
+
+    LoopbackStatus startNodes(Duration timeout) throws IOException, InterruptedException {
+        while (true) {
+            // This repeats because a node that was killed a moment ago can still appear alive in the first pass.
+            for (NodeProcess node : nodes) {
+                ensureRunning(node);
+            }
+            LoopbackStatus status = cluster.getStatus();
+            List<String> pendingConditions = listPendingConditions(status);
+            if (pendingConditions.isEmpty()) {
+                return status;
+            }
+            if (hasElapsed(timeout)) {
+                throw new CommandFailure(
+                        "the cluster is not ready after %d s (%s); its nodes keep running and log to %s"
+                                .formatted(
+                                        timeout.toSeconds(),
+                                        String.join(", ", pendingConditions),
+                                        nodes.getFirst().getLogFile().getParent()));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void ensureRunning(NodeProcess node) throws IOException {
+        String name = node.getNode().name();
+        Process process = startedProcesses.get(node);
+        if (process != null && !process.isAlive()) {
+            throw new CommandFailure("%s exited with status %d; %s ends with: %s"
+                    .formatted(name, process.exitValue(), node.getLogFile(), node.readLastLogLine()));
+        }
+        if (process != null || node.findProcess().isPresent()) {
+            return;
+        }
+        OptionalInt usedPort = node.findUsedPort();
+        if (usedPort.isEmpty()) {
+            startedProcesses.put(node, node.startProcess("-Xms64m -Xmx" + computeHeapMebibytes() + "m"));
+        } else if (hasElapsed(GRACE_PERIOD)) {
+            throw new CommandFailure(
+                    "cannot start %s: another process uses its port %d".formatted(name, usedPort.getAsInt()));
+        }
+    }
+
+    private List<String> listPendingConditions(LoopbackStatus status) {
+        List<String> conditions = new ArrayList<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            LoopbackStatus.Node node = status.nodes().get(index);
+            boolean paused = node.state() == State.UNRESPONSIVE
+                    && !startedProcesses.containsKey(nodes.get(index))
+                    && hasElapsed(GRACE_PERIOD);
+            if (node.state() != State.READY && !paused) {
+                conditions.add(node.name() + " is " + node.state().name().toLowerCase(Locale.ROOT));
+            }
+        }
+        if (status.nodes().stream().noneMatch(LoopbackStatus.Node::leader)) {
+            conditions.add("no leader is elected");
+        }
+        return conditions;
+    }
+
+    /** The nodes share half of the machine's memory. */
+    private long computeHeapMebibytes() {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((memoryBytes >> 20) / 2 / nodes.size(), MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
+    }
+
+    private boolean hasElapsed(Duration duration) {
+        return System.nanoTime() - startNanos > duration.toNanos();
+    }
+}

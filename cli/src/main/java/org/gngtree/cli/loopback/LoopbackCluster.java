@@ -1,0 +1,179 @@
+package org.gngtree.cli.loopback;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.NodeRole;
+import org.gngtree.api.NodeStatus;
+import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cli.loopback.LoopbackStatus.State;
+import org.gngtree.client.ClientOptions;
+import org.gngtree.client.GngTreeClient;
+import org.gngtree.server.config.ClusterConfiguration;
+import org.gngtree.server.config.ConfigurationDirectory;
+import org.gngtree.server.config.NodeAddress;
+import org.gngtree.server.config.NodeConfiguration;
+import org.gngtree.server.config.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster whose nodes are detached processes on this machine, with all its files in one directory. */
+public final class LoopbackCluster implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final Path directory;
+    private final ClusterConfiguration configuration;
+    private final List<NodeProcess> nodes;
+    private final GngTreeClient statusClient;
+
+    private LoopbackCluster(Path directory) throws IOException {
+        configuration = readConfiguration(directory);
+        Path realDirectory = directory.toRealPath();
+        this.directory = realDirectory;
+        nodes = configuration.nodes().stream()
+                .map(node -> new NodeProcess(realDirectory, node))
+                .toList();
+        ClientOptions options = ClientOptions.create(
+                configuration.nodes().stream().map(configuration::getEndpoint).toList());
+        if (configuration.security() != null) {
+            var files = new ConfigurationDirectory(directory);
+            options = options.withCaCertificate(files.getCaCertificateFile())
+                    .withToken(Files.readString(files.getAdminTokenFile()).strip());
+        }
+        statusClient = new GngTreeClient(options.withSingleAttempt(STATUS_TIMEOUT));
+    }
+
+    public static LoopbackCluster open(Path directory) throws IOException {
+        return new LoopbackCluster(directory);
+    }
+
+    /** Creates the cluster if {@code directory} has none, starts the nodes that are down and waits until it is ready. */
+    public static LoopbackStatus startCluster(Path directory, ClusterShape shape, Duration timeout)
+            throws IOException, InterruptedException {
+        PrivateFiles.createDirectories(directory);
+        try (var _ = lockDirectory(directory)) {
+            shape.writeConfiguration(directory);
+            try (LoopbackCluster cluster = open(directory)) {
+                return new ClusterStarter(cluster, cluster.nodes).startNodes(timeout);
+            }
+        }
+    }
+
+    /** Asks all running nodes at once, so that paused nodes delay the result by one timeout in total. */
+    public LoopbackStatus getStatus() {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<LoopbackStatus.Node>> requests = IntStream.range(0, nodes.size())
+                    .mapToObj(index -> CompletableFuture.supplyAsync(() -> getNodeStatus(index), executor))
+                    .toList();
+            List<LoopbackStatus.Node> statuses =
+                    requests.stream().map(CompletableFuture::join).toList();
+            return new LoopbackStatus(
+                    statuses.stream().map(LoopbackStatus.Node::endpoint).toList(), statuses);
+        }
+    }
+
+    /** Kills the nodes and waits for their exit. Nodes have no shutdown procedure, and SIGKILL ends paused ones too. */
+    public void stopNodes() throws IOException, InterruptedException {
+        try (var _ = lockDirectory(directory)) {
+            Map<NodeProcess, ProcessHandle> processes = new LinkedHashMap<>();
+            for (NodeProcess node : nodes) {
+                node.findProcess().ifPresent(process -> processes.put(node, process));
+            }
+            processes.values().forEach(ProcessHandle::destroyForcibly);
+            long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+            for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
+                awaitExit(entry.getKey(), entry.getValue(), deadlineNanos);
+            }
+        }
+    }
+
+    /** Releases this process's connections. The nodes keep running. */
+    @Override
+    public void close() {
+        statusClient.close();
+    }
+
+    static ClusterConfiguration readConfiguration(Path directory) throws IOException {
+        if (!ClusterConfiguration.existsIn(directory)) {
+            throw new CommandFailure(directory + " contains no cluster; 'gngtree cluster start' creates one");
+        }
+        ClusterConfiguration configuration = ClusterConfiguration.read(directory);
+        String host = configuration.nodes().getFirst().host();
+        if (!NodeAddress.isLoopbackHost(host)) {
+            throw new CommandFailure(
+                    "%s configures host %s, but 'gngtree cluster' manages only loopback clusters; use 'gngtree coordinator' and 'gngtree worker'"
+                            .formatted(directory, host));
+        }
+        return configuration;
+    }
+
+    private LoopbackStatus.Node getNodeStatus(int nodeIndex) {
+        NodeProcess process = nodes.get(nodeIndex);
+        Long pid = process.findProcess().map(ProcessHandle::pid).orElse(null);
+        NodeStatus reply = pid == null ? null : requestNodeStatus(nodeIndex);
+        State state;
+        if (reply == null) {
+            state = pid == null ? State.DOWN : State.UNRESPONSIVE;
+        } else {
+            state = reply.ready() && (reply.voting() || reply.role() == NodeRole.WORKER) ? State.READY : State.JOINING;
+        }
+        NodeConfiguration node = process.getNode();
+        return new LoopbackStatus.Node(
+                node.name(),
+                node.role(),
+                node.zone(),
+                state,
+                reply != null && reply.leader(),
+                pid,
+                configuration.getEndpoint(node),
+                process.getDataDirectory().toString(),
+                process.getLogFile().toString());
+    }
+
+    private @Nullable NodeStatus requestNodeStatus(int nodeIndex) {
+        try {
+            return statusClient.withFirstEndpoint(nodeIndex).getNodeStatus();
+        } catch (ApiException exception) {
+            return null;
+        }
+    }
+
+    private static void awaitExit(NodeProcess node, ProcessHandle process, long deadlineNanos)
+            throws InterruptedException {
+        // A zombie counts as alive until it is reaped, and an exiting process loses its arguments before its sockets.
+        while (process.isAlive()
+                && (node.isRunningNode(process) || node.findUsedPort().isPresent())) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CommandFailure("%s (pid %d) did not exit within %d s of SIGKILL"
+                        .formatted(node.getNode().name(), process.pid(), STOP_TIMEOUT.toSeconds()));
+            }
+            Thread.sleep(STOP_POLL_INTERVAL);
+        }
+    }
+
+    /** Serializes the commands that start and stop processes. Closing the result releases the lock. */
+    private static Closeable lockDirectory(Path directory) throws IOException {
+        FileChannel channel = FileChannel.open(
+                directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            channel.lock();
+            return channel;
+        } catch (IOException | RuntimeException exception) {
+            channel.close();
+            throw exception;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package org.gngtree.cli.loopback;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.gngtree.server.config.ClusterConfiguration;
+
+/** A loopback cluster in a temporary directory. Closing it, or an interrupt of the JVM, removes processes and files. */
+public final class TemporaryCluster implements Closeable {
+    private final Path directory;
+    private final Thread owner = Thread.currentThread();
+    private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
+
+    private TemporaryCluster(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Creates the directory. The calling thread must close the result; a shutdown of the JVM interrupts it to do so. */
+    public static TemporaryCluster create() throws IOException {
+        TemporaryCluster cluster = new TemporaryCluster(Files.createTempDirectory("gngtree-"));
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::awaitRemoval, "temporary-cluster-removal"));
+        return cluster;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public LoopbackStatus startNodes(Duration timeout) throws IOException, InterruptedException {
+        return LoopbackCluster.startCluster(directory, new ClusterShape(null, null, null, null), timeout);
+    }
+
+    @Override
+    public void close() throws IOException {
+        // Another thread is immune to the interrupt from the shutdown hook, which would close its file channels.
+        Thread.ofPlatform().name("temporary-cluster-close").start(() -> {
+            try {
+                removeCluster();
+                removed.complete(true);
+            } catch (IOException | InterruptedException | RuntimeException exception) {
+                removed.completeExceptionally(exception);
+            }
+        });
+        removed.join();
+    }
+
+    @SuppressWarnings("Interruption")
+    private void awaitRemoval() {
+        owner.interrupt();
+        removed.exceptionally(_ -> false).join();
+    }
+
+    private void removeCluster() throws IOException, InterruptedException {
+        if (ClusterConfiguration.existsIn(directory)) {
+            try (LoopbackCluster cluster = LoopbackCluster.open(directory)) {
+                cluster.stopNodes();
+            }
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package org.gngtree.cli.query;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.core.data.RowSource;
+import org.gngtree.core.search.FullScan;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.shard.LocalIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the queries of a file in this process, with the validation and the limits of a cluster. */
+public final class LocalQueries {
+    /** A local index has no history, so every local answer names the first version. */
+    private static final long VERSION = 1;
+
+    /** Small enough for a block to stay in a core's cache while all queries scan it. */
+    private static final int SCAN_BLOCK_BYTES = 512 << 10;
+
+    private LocalQueries() {}
+
+    /** Searches for one query at a time. */
+    public static void searchIndex(
+            LocalIndex index, List<QueryFile.Line> lines, int threadCount, Consumer<Answer> answers)
+            throws IOException {
+        List<Query> queries = translateQueries(lines, index.getDimension());
+        for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
+            long startNanos = System.nanoTime();
+            Hits hits = index.search(queries.get(queryIndex), threadCount);
+            answers.accept(createAnswer(lines.get(queryIndex), hits, System.nanoTime() - startNanos));
+        }
+    }
+
+    /** Evaluates all queries in one pass over the rows. An answer's elapsed time is that of its own arithmetic. */
+    public static void scanRows(RowSource rows, List<QueryFile.Line> lines, Consumer<Answer> answers)
+            throws IOException {
+        List<FullScan> scans = translateQueries(lines, rows.getDimension()).stream()
+                .map(FullScan::new)
+                .toList();
+        long[] elapsedNanos = new long[scans.size()];
+        rows.readBlocks(
+                SCAN_BLOCK_BYTES / (rows.getDimension() * Float.BYTES),
+                block -> IntStream.range(0, scans.size()).parallel().forEach(queryIndex -> {
+                    long startNanos = System.nanoTime();
+                    scans.get(queryIndex).addRows(block);
+                    elapsedNanos[queryIndex] += System.nanoTime() - startNanos;
+                }));
+        for (int queryIndex = 0; queryIndex < scans.size(); queryIndex++) {
+            answers.accept(
+                    createAnswer(lines.get(queryIndex), scans.get(queryIndex).getHits(), elapsedNanos[queryIndex]));
+        }
+    }
+
+    private static List<Query> translateQueries(List<QueryFile.Line> lines, int dimension) {
+        return lines.stream()
+                .map(line -> line.applyAction(request -> {
+                    Query query = translateRequest(request);
+                    query.checkDimension(dimension);
+                    return query;
+                }))
+                .toList();
+    }
+
+    /** Without a limit, a range query asks for one hit more than an answer may hold. */
+    private static Query translateRequest(QueryRequest request) {
+        long afterId = Objects.requireNonNullElse(request.afterId(), -1L);
+        int limit = Objects.requireNonNullElse(request.limit(), Query.MAX_HIT_COUNT + 1);
+        String type = checkPresent("type", request.type());
+        return switch (type) {
+            case "knn" -> new Query.Knn(toFloats("vector", request.vector()), checkPresent("k", request.k()));
+            case "radius" ->
+                new Query.Radius(
+                        toFloats("vector", request.vector()), checkPresent("radius", request.radius()), afterId, limit);
+            case "box" ->
+                new Query.Box(toFloats("lower", request.lower()), toFloats("upper", request.upper()), afterId, limit);
+            default -> throw new IllegalArgumentException("type must be knn, radius or box, got '" + type + "'");
+        };
+    }
+
+    private static float[] toFloats(String field, double @Nullable [] coordinates) {
+        double[] values = checkPresent(field, coordinates);
+        float[] floats = new float[values.length];
+        for (int axis = 0; axis < values.length; axis++) {
+            floats[axis] = (float) values[axis];
+        }
+        return floats;
+    }
+
+    private static <T> T checkPresent(String field, @Nullable T value) {
+        if (value == null) {
+            throw new IllegalArgumentException("field '" + field + "' is required");
+        }
+        return value;
+    }
+
+    private static Answer createAnswer(QueryFile.Line line, Hits hits, long elapsedNanos) {
+        if (hits.ids().length > Query.MAX_HIT_COUNT) {
+            throw new CommandFailure(
+                    line.location() + ": the query has more than " + Query.MAX_HIT_COUNT
+                            + " hits; to page through them, add a \"limit\", and set \"after_id\" to the largest id of the previous page");
+        }
+        return new Answer(VERSION, hits.ids(), hits.squaredDistances(), elapsedNanos / 1e9);
+    }
+}

@@ -1,0 +1,225 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Starts real clusters through the packaged script. Commands that only use the API run in this JVM, which is faster. */
+class ClusterCommandsIT {
+    @TempDir
+    Path directory;
+
+    private Path clusterDirectory;
+    private Launcher launcher;
+    private String endpoints;
+
+    @BeforeEach
+    void createLauncher() {
+        clusterDirectory = directory.resolve("my cluster");
+        launcher = Launcher.create(directory);
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        assertThat(runClusterCommand("stop").findValuesAsString("state")).containsOnly("down");
+    }
+
+    @Test
+    void importsBuildsQueriesAndManagesDataset() throws Exception {
+        runClusterCommand("start", "--coordinators", 1, "--workers", 2);
+        Path rows = directory.resolve("rows.fbin");
+        Path queries = QueryFiles.writeMixedQueries(directory);
+        CommandResult.runInProcess("generate", rows, "--count", 5000, "--distribution", "uniform", "--dimension", 4)
+                .assertSuccess();
+
+        assertThat(runApiCommand("dataset", "import", "prints", rows, rows)
+                        .parseJson()
+                        .get("row_count")
+                        .asLong())
+                .isEqualTo(10_000);
+        assertInvalidImportsChangeNothing(rows);
+        runApiCommand("dataset", "generate", "prints", "--count", 5000, "--distribution", "uniform", "--dimension", 4)
+                .assertSuccess();
+        CommandResult build = runApiCommand(
+                "build", "submit", "prints", "--seed", 5, "--leaf-size", 100, "--partitions", 7, "--wait");
+        JsonNode localBuild = CommandResult.runInProcess(
+                        "local",
+                        "build",
+                        rows,
+                        rows,
+                        rows,
+                        "--output",
+                        directory.resolve("index"),
+                        "--seed",
+                        5,
+                        "--leaf-size",
+                        100,
+                        "--json")
+                .parseJson();
+
+        assertThat(build.err()).contains("remaining");
+        assertThat(build.parseJson().get("tree_digest")).isEqualTo(localBuild.get("tree_digest"));
+        assertThat(runApiCommand("verify", "prints").parseJson().get("valid").asBoolean())
+                .isTrue();
+        List<String> expectedHits = CommandResult.runInProcess("local", "scan", rows, rows, rows, "--file", queries)
+                .parseHits();
+        assertThat(runApiCommand("query", "prints", "--file", queries, "--concurrency", 8)
+                        .parseHits())
+                .isEqualTo(expectedHits);
+        assertThat(runApiCommand("scan", "prints", "--file", queries, "--version", 1)
+                        .parseHits())
+                .isEqualTo(expectedHits);
+        assertRefusedQueryEndsTheOutput();
+        assertVersionsAreManaged(build.parseJson().get("id").asLong());
+    }
+
+    @Test
+    void restartsOnlyTheNodesThatAreDown() throws Exception {
+        JsonNode started = runClusterCommand("start", "--coordinators", 1, "--workers", 2, "--zones", 2);
+        List<String> pids = started.findValuesAsString("pid");
+        assertThat(started.findValuesAsString("zone")).containsExactly("zone-0", "zone-0", "zone-1");
+        assertThat(started.findValuesAsString("leader")).containsExactly("true", "false", "false");
+        assertThat(Path.of(started.findValuesAsString("data_directory").getLast()))
+                .isDirectory();
+
+        sendSignal("STOP", pids.get(1));
+        sendSignal("KILL", pids.get(2));
+        Process bystander = new ProcessBuilder("sleep", "600").start();
+        try {
+            Files.writeString(clusterDirectory.resolve("pids/worker-1.pid"), bystander.pid() + "\n");
+            assertThat(runClusterCommand("status").findValuesAsString("state"))
+                    .containsExactly("ready", "unresponsive", "down");
+            sendSignal("CONT", pids.get(1));
+
+            JsonNode restarted = runClusterCommand("start", "--workers", 3);
+            assertThat(restarted.findValuesAsString("pid"))
+                    .hasSize(4)
+                    .startsWith(pids.get(0), pids.get(1))
+                    .doesNotContain(pids.get(2));
+            launcher.runCommand("cluster", "start", "--directory", clusterDirectory, "--workers", 1)
+                    .assertFailure("has 3");
+            runApiCommand("node", "drain", "worker-2").assertSuccess();
+            assertThat(runApiCommand("node", "list").parseJson().findValuesAsString("draining"))
+                    .containsOnlyOnce("true");
+
+            sendSignal("STOP", pids.get(1));
+            Files.writeString(clusterDirectory.resolve("pids/worker-2.pid"), bystander.pid() + "\n");
+            sendSignal("KILL", restarted.findValuesAsString("pid").getLast());
+            runClusterCommand("stop");
+            assertThat(bystander.isAlive()).isTrue();
+        } finally {
+            bystander.destroy();
+        }
+    }
+
+    @Test
+    void takesEndpointTokenAndCertificateFromTheEnvironment() throws Exception {
+        runClusterCommand("start", "--coordinators", 1, "--workers", 1);
+        List<String> addresses = List.of(endpoints.replace("http://", "").split(","));
+        runClusterCommand("stop");
+        clusterDirectory = directory.resolve("secure");
+        launcher.runCommand(
+                        "init",
+                        "--directory",
+                        clusterDirectory,
+                        "--secure",
+                        "--coordinator",
+                        addresses.get(0),
+                        "--worker",
+                        addresses.get(1))
+                .assertSuccess();
+        runClusterCommand("start");
+
+        Launcher client = launcher.withVariable("GNGTREE_ENDPOINT", endpoints);
+        client.runCommand("dataset", "list").assertFailure("CA certificate");
+        client = client.withVariable("GNGTREE_CA_CERTIFICATE", clusterDirectory.resolve("ca.pem"));
+        client.runCommand("dataset", "list").assertFailure("GNGTREE_TOKEN");
+        client = client.withVariable("GNGTREE_TOKEN", Files.readString(clusterDirectory.resolve("admin.token")));
+        assertThat(client.runCommand("dataset", "list", "--json").parseJson()).hasToString("{\"datasets\":[]}");
+    }
+
+    private void assertInvalidImportsChangeNothing(Path rows) throws IOException {
+        byte[] bytes = Files.readAllBytes(rows);
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putFloat(bytes.length - Float.BYTES, Float.NaN);
+        Path invalidRows = Files.write(directory.resolve("invalid.fbin"), bytes);
+        Path wideRows = directory.resolve("wide.fbin");
+        CommandResult.runInProcess("generate", wideRows, "--count", 1).assertSuccess();
+
+        runApiCommand("dataset", "import", "prints", rows, invalidRows).assertFailure("invalid.fbin: row 4999");
+        runApiCommand("dataset", "import", "prints", wideRows).assertFailure("wide.fbin: row 0 has dimension 64");
+        assertThat(runApiCommand("dataset", "status", "prints")
+                        .parseJson()
+                        .get("row_count")
+                        .asLong())
+                .isEqualTo(10_000);
+    }
+
+    private void assertRefusedQueryEndsTheOutput() throws IOException {
+        List<String> lines =
+                List.of(QueryFiles.KNN_QUERY, QueryFiles.KNN_QUERY, "{\"type\": \"knn\"}", QueryFiles.KNN_QUERY);
+        CommandResult result =
+                runApiCommand("query", "prints", "--file", Files.write(directory.resolve("refused.jsonl"), lines));
+
+        result.assertFailure("refused.jsonl line 3");
+        assertThat(result.out()).hasLineCount(2);
+    }
+
+    private void assertVersionsAreManaged(long buildId) {
+        assertThat(runApiCommand("build", "status", buildId)
+                        .parseJson()
+                        .get("state")
+                        .asString())
+                .isEqualTo("committed");
+        runApiCommand("build", "cancel", buildId).assertFailure("build " + buildId);
+        runApiCommand("dataset", "retention", "prints", "--versions", 3).assertSuccess();
+        runApiCommand("build", "submit", "prints", "--wait").assertSuccess();
+        assertThat(runApiCommand("dataset", "rollback", "prints", "--version", 1)
+                        .parseJson()
+                        .findValuesAsString("version"))
+                .containsExactly("1", "2", "3");
+        assertThat(CommandResult.runInProcess("build", "list", "--endpoint", endpoints)
+                        .assertSuccess()
+                        .out())
+                .hasLineCount(4)
+                .contains("STATE", "committed");
+        runApiCommand("dataset", "delete", "prints").assertSuccess();
+        runApiCommand("verify", "prints").assertFailure("prints");
+    }
+
+    /** Also updates {@link #endpoints}. */
+    private JsonNode runClusterCommand(String subcommand, Object... options) throws Exception {
+        Stream<Object> arguments = Stream.of("cluster", subcommand, "--directory", clusterDirectory, "--json");
+        JsonNode status = launcher.runCommand(
+                        Stream.concat(arguments, Arrays.stream(options)).toArray())
+                .parseJson();
+        endpoints =
+                status.get("endpoints").valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
+        return status;
+    }
+
+    private CommandResult runApiCommand(Object... arguments) {
+        return CommandResult.runInProcess(
+                Stream.concat(Arrays.stream(arguments), Stream.of("--endpoint", endpoints, "--json"))
+                        .toArray());
+    }
+
+    private static void sendSignal(String signal, String pid) throws Exception {
+        assertThat(new ProcessBuilder("/bin/sh", "-c", "kill -" + signal + " " + pid)
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}

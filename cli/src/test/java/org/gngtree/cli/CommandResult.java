@@ -1,0 +1,55 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.api.ApiJson;
+import tools.jackson.databind.JsonNode;
+
+/** The exit status and the output of one command. */
+record CommandResult(int exitStatus, String out, String err) {
+
+    /** Runs a command in this JVM. Arguments are converted with {@code toString}. */
+    static CommandResult runInProcess(Object... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exitStatus = Main.runCommand(
+                Arrays.stream(arguments).map(Object::toString).toArray(String[]::new),
+                new PrintWriter(out),
+                new PrintWriter(err));
+        return new CommandResult(exitStatus, out.toString(), err.toString());
+    }
+
+    CommandResult assertSuccess() {
+        assertThat(exitStatus).as(err).isZero();
+        return this;
+    }
+
+    /** Asserts that the command failed, with one line on standard error. */
+    void assertFailure(String... expectedParts) {
+        assertThat(exitStatus).as(out).isNotZero();
+        assertThat(err)
+                .hasLineCount(1)
+                .startsWith("gngtree: ")
+                .doesNotContain("Exception")
+                .contains(expectedParts);
+    }
+
+    JsonNode parseJson() {
+        assertThat(assertSuccess().out).hasLineCount(1);
+        return ApiJson.MAPPER.readTree(out);
+    }
+
+    /** Returns the ids and distances of each answer as JSON text. */
+    List<String> parseHits() {
+        return assertSuccess()
+                .out
+                .lines()
+                .map(ApiJson.MAPPER::readTree)
+                .map(answer -> answer.get("ids") + " " + answer.get("squared_distances"))
+                .toList();
+    }
+}

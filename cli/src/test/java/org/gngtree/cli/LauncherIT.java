@@ -1,0 +1,98 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class LauncherIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void distributionRunsElsewhereThroughSymbolicLink() throws Exception {
+        Path script = copyDistribution(directory.resolve("with space"));
+        Launcher launcher =
+                new Launcher(Files.createSymbolicLink(directory.resolve("link"), script), directory, Map.of());
+
+        CommandResult result = launcher.runCommand("--version").assertSuccess();
+
+        assertThat(result.out()).matches("gngtree \\d+\\.\\d+\\.\\d+\\n");
+        assertThat(result.err()).isEmpty();
+    }
+
+    @Test
+    void findsJdkOnPathIfJavaHomeIsUnsuitable() throws Exception {
+        Launcher.create(directory)
+                .withVariable("JAVA_HOME", directory)
+                .withVariable("PATH", System.getenv("PATH") + ":" + System.getProperty("java.home") + "/bin")
+                .runCommand("--version")
+                .assertSuccess();
+    }
+
+    @Test
+    void explainsHowToInstallMissingJdk() throws Exception {
+        Path script = copyDistribution(directory);
+        Path finder = script.resolveSibling("find-jdk.sh");
+        Files.writeString(
+                finder, Files.readString(finder).replaceFirst("REQUIRED_JDK_VERSION=\\d+", "REQUIRED_JDK_VERSION=99"));
+
+        CommandResult result = new Launcher(script, directory, Map.of()).runCommand("--version");
+
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.err()).contains("no JDK 99", "apt install openjdk-99");
+    }
+
+    @Test
+    void failuresPrintOneLineWithoutJvmWarnings() throws Exception {
+        Launcher launcher = Launcher.create(directory);
+
+        launcher.runCommand("local", "build", directory.resolve("absent.fbin"), "--output", directory.resolve("index"))
+                .assertFailure("absent.fbin");
+        launcher.runCommand("build", "list").assertFailure("GNGTREE_ENDPOINT");
+    }
+
+    @Test
+    void passesExtraJavaOptions() throws Exception {
+        CommandResult result = Launcher.create(directory)
+                .withVariable("GNGTREE_JAVA_OPTIONS", "-Dexample=1  -XshowSettings:properties")
+                .runCommand("--version");
+
+        assertThat(result.assertSuccess().err()).contains("example = 1");
+    }
+
+    @Test
+    void demoAgreesWithTheScanAndRemovesItsFiles() throws Exception {
+        Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
+
+        JsonNode result = Launcher.create(directory)
+                .withVariable("GNGTREE_JAVA_OPTIONS", "-Djava.io.tmpdir=" + temporaryDirectory)
+                .runCommand("demo", "--json")
+                .parseJson();
+
+        assertThat(result.get("answers_equal_scan").asBoolean()).isTrue();
+        assertThat(result.get("hit_count").asLong()).isGreaterThan(1000);
+        assertThat(temporaryDirectory).isDirectoryNotContaining("glob:**/gngtree-*");
+    }
+
+    /** Returns the copied script. */
+    private static Path copyDistribution(Path destination) throws IOException {
+        for (String name : List.of("bin", "lib")) {
+            Path subdirectory = Files.createDirectories(destination.resolve(name));
+            try (Stream<Path> files = Files.list(Launcher.DISTRIBUTION_DIRECTORY.resolve(name))) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, subdirectory.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+                }
+            }
+        }
+        return destination.resolve("bin/gngtree");
+    }
+}
