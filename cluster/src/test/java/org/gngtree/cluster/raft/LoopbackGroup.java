@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,6 +121,15 @@ final class LoopbackGroup implements Closeable {
 
     RecordingStateMachine getStateMachine(int index) {
         return running.get(index).stateMachine();
+    }
+
+    int getRaftPort(int index) {
+        return parseRaftPort(members.get(index));
+    }
+
+    /** Waits until the member has finished its start-up poll. */
+    void awaitOpenPort(int index) {
+        waitUntil("the Raft port is open", () -> isPortOpen(getRaftPort(index)));
     }
 
     boolean hasFailed(int index) {
@@ -332,7 +342,7 @@ final class LoopbackGroup implements Closeable {
         TcpForwarder forwarder = forwarders.computeIfAbsent(source + " to " + member.raftAddress(), key -> {
             try {
                 return new TcpForwarder(
-                        Integer.parseInt(member.raftAddress().split(":")[1]),
+                        parseRaftPort(member),
                         () -> blockedLinks.contains(link)
                                 || blockedRaftLinks.contains(link)
                                 || !running.containsKey(source)
@@ -352,9 +362,21 @@ final class LoopbackGroup implements Closeable {
         return new Member("coordinator-" + index, "127.0.0.1:" + port, "transport:" + port);
     }
 
+    private static int parseRaftPort(Member member) {
+        return Integer.parseInt(member.raftAddress().split(":")[1]);
+    }
+
     private static boolean isPortFree(int port) {
         try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return socket.isBound();
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    private static boolean isPortOpen(int port) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return socket.isConnected();
         } catch (IOException exception) {
             return false;
         }

@@ -1,0 +1,95 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Damages the files that Ratis wrote for a group of one, where no other member can hide a wrong repair. */
+@Execution(ExecutionMode.CONCURRENT)
+class MemberStorageTest {
+    @TempDir
+    Path root;
+
+    private LoopbackGroup group;
+    private StorageLayout layout;
+
+    @BeforeEach
+    void writeSnapshotAndLog() {
+        group = new LoopbackGroup(root, 1);
+        layout = group.getLayout(0);
+        group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT + 2000);
+        group.stopMembers(0);
+    }
+
+    @AfterEach
+    void closeGroup() {
+        group.close();
+    }
+
+    @Test
+    void tornLastRecordIsDropped() throws IOException {
+        Path file =
+                SegmentFile.readDirectory(layout.getLogDirectory()).getLast().file();
+        // A record of 100 bytes, of which three reached the preallocated file.
+        Files.write(file, Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096), StandardOpenOption.APPEND);
+
+        group.startGroup(1);
+    }
+
+    @Test
+    void snapshotIsFoundAfterCrashBetweenTheRenamesOfAnInstallation() throws IOException {
+        Files.move(layout.getSnapshotDirectory(), layout.groupDirectory().resolve("sm.tmp20260101"));
+
+        group.startGroup(1);
+    }
+
+    @Test
+    void damageBeforeLaterEntriesRequiresForcedRecovery() throws IOException {
+        SegmentFile segment =
+                SegmentFile.readDirectory(layout.getLogDirectory()).getLast();
+        byte[] bytes = Files.readAllBytes(segment.file());
+        bytes[segment.validSize() - 1000] ^= 1;
+        Files.write(segment.file(), bytes);
+
+        group.startMembers(0);
+        LoopbackGroup.waitUntil("onFatalError is called", () -> group.hasFailed(0));
+        group.stopMembers(0);
+        assertThat(segment.file()).hasBinaryContent(bytes);
+
+        RatisLog.forceRecovery(group.createOptions(0));
+        group.acceptLoss(LongStream.rangeClosed(1, 6000).boxed().toList());
+        group.startGroup(1);
+        assertThat(layout.getBackupDirectory()).isNotEmptyDirectory();
+    }
+
+    @Test
+    void snapshotOfNewerFormatIsNotTreatedAsDamage() throws IOException {
+        Path file = SnapshotFile.selectFiles(DurableFiles.listTree(root)).getFirst();
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+        content.putInt("gngtree raft snapshot\n".length(), 2);
+        CRC32C checksum = new CRC32C();
+        checksum.update(content.array(), 0, content.limit() - 4);
+        Files.write(
+                file,
+                content.putInt(content.limit() - 4, (int) checksum.getValue()).array());
+
+        assertThatThrownBy(() -> MemberStorage.openStorage(group.createOptions(0), true))
+                .hasMessageContaining("format version 2");
+        assertThat(file).exists();
+    }
+}

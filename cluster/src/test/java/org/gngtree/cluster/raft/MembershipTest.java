@@ -1,0 +1,113 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Checks the operator's procedures: replacing, removing and adding coordinators, and the forced recovery. */
+@Execution(ExecutionMode.CONCURRENT)
+class MembershipTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void replacementAtNewAddressesJoinsWithoutRestartOfOthers() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int replaced = group.startGroup(10);
+            group.stopMembers(replaced);
+            group.commitCommands(10);
+            group.eraseDisk(replaced);
+            group.changeAddresses(replaced);
+
+            group.startMembers(replaced);
+            group.awaitConvergence();
+
+            // The replacement is now part of the only quorum.
+            group.stopMembers(group.awaitLeader());
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void removedMemberIsNotAwaitedAndJoinsWhenItStartsAgain() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup(10);
+            int removed = (leader + 1) % 3;
+            group.stopMembers(removed);
+            RatisLog log = group.getLog(leader);
+            assertThatThrownBy(() -> log.removeMember("coordinator-" + leader).join())
+                    .hasMessageContaining("is running");
+            log.removeMember("coordinator-" + removed).join();
+            log.removeMember("coordinator-" + removed).join();
+
+            group.stopMembers(group.listOthers(removed));
+            group.startMembers(group.listOthers(removed));
+            group.awaitConvergence();
+
+            group.startMembers(removed);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void groupGrowsFromOneToThreeMembers() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
+            group.addMember();
+            group.addMember();
+
+            group.startMembers(1, 2);
+            group.awaitConvergence();
+
+            group.stopMembers(0);
+            group.awaitConvergence();
+        }
+    }
+
+    /** The survivor lags, so the members that return hold committed entries which conflict with the new log. */
+    @Test
+    void forcedRecoveryRestartsFromOneSurvivor() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup(10);
+            long term = group.getLog(leader).getLeaderTerm().orElseThrow();
+            int survivor = (leader + 1) % 3;
+            List<Long> retainedIds = group.getStateMachine(survivor).getIds();
+            group.stopMembers(survivor);
+            group.commitCommands((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
+            group.stopMembers(group.listOthers(survivor));
+
+            RatisLog.forceRecovery(group.createOptions(survivor));
+            group.acceptLoss(retainedIds);
+            group.startMembers(survivor);
+            group.awaitConvergence();
+            assertThat(group.getLog(survivor).getLeaderTerm().orElseThrow()).isGreaterThan(term);
+
+            group.startMembers(group.listOthers(survivor));
+            group.awaitConvergence();
+            group.stopMembers(survivor);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void memberThatRunsDuringForcedRecoveryStopsAndRejoins() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(0, 1);
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.startMembers(0);
+            LoopbackGroup.waitUntil("the superseded member fails", () -> group.hasFailed(2));
+
+            group.stopMembers(2);
+            group.startMembers(2);
+            group.awaitConvergence();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checks how many replies a starting member requires. */
+class PollResultTest {
+    private static final List<String> THREE = List.of("a", "b", "c");
+    private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
+
+    @Test
+    void majorityPlusOneIsRequired() {
+        assertThat(isSufficient(List.of("a"), List.of(), "a", "")).isTrue();
+        assertThat(isSufficient(THREE, List.of(), "ab", "")).isFalse();
+        assertThat(isSufficient(THREE, List.of(), "ab", "c")).isTrue();
+        assertThat(isSufficient(FIVE, List.of(), "abc", "")).isFalse();
+        assertThat(isSufficient(FIVE, List.of(), "abc", "d")).isTrue();
+    }
+
+    @Test
+    void twoEmptyLogsRequireAllOfFive() {
+        assertThat(isSufficient(FIVE, List.of(), "ab", "cd")).isFalse();
+        assertThat(isSufficient(FIVE, List.of(), "", "abcd")).isFalse();
+        assertThat(isSufficient(FIVE, List.of(), "", "abcde")).isTrue();
+    }
+
+    @Test
+    void bothConfigurationsOfMembershipChangeCountAndOtherMembersDoNot() {
+        assertThat(isSufficient(List.of("a", "b"), THREE, "ab", "")).isFalse();
+        assertThat(isSufficient(List.of("a", "b"), THREE, "abc", "")).isTrue();
+        assertThat(isSufficient(THREE, List.of(), "abd", "")).isFalse();
+    }
+
+    /** Each letter of {@code withLog} and {@code withoutLog} is a member that replied. */
+    private static boolean isSufficient(
+            List<String> voters, List<String> previousVoters, String withLog, String withoutLog) {
+        Map<String, MemberState> states = new HashMap<>();
+        withLog.chars()
+                .forEach(name -> states.put(
+                        Character.toString(name), new MemberState(1, new LogPosition(1, 5), voters, previousVoters)));
+        withoutLog
+                .chars()
+                .forEach(name -> states.put(
+                        Character.toString(name), new MemberState(0, LogPosition.EMPTY, List.of(), List.of())));
+        return new PollResult(states, FIVE).isSufficient();
+    }
+}

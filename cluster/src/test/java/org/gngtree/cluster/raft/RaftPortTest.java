@@ -1,0 +1,94 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Checks the Raft port's mutual TLS and its failure to bind. */
+@Execution(ExecutionMode.CONCURRENT)
+class RaftPortTest {
+    private static final String PASSWORD = "test-password";
+
+    @TempDir
+    Path root;
+
+    /** Member 2 trusts the others, but they do not trust its certificate, as a client or as a server. */
+    @Test
+    void memberWithUntrustedCertificateIsExcluded() throws Exception {
+        RatisOptions.Tls trusted = createSelfSignedCredentials("trusted");
+        RatisOptions.Tls foreign = createSelfSignedCredentials("foreign");
+        RatisOptions.Tls untrusted =
+                new RatisOptions.Tls(trusted.caCertificate(), foreign.certificate(), foreign.privateKey());
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.setCredentials(index -> trusted);
+            group.startGroup(10);
+            group.stopMembers(0, 1, 2);
+
+            // Member 2 could become the leader by its own connections, and no other pair is connected.
+            group.setCredentials(index -> index == 2 ? untrusted : trusted);
+            group.blockRaftLink(0, 1);
+            group.blockRaftLink(1, 0);
+            group.startMembers(0, 1, 2);
+            group.assertNoLeader();
+
+            group.stopMembers(0, 1, 2);
+            group.healLinks();
+            group.setCredentials(index -> trusted);
+            group.startGroup(10);
+        }
+    }
+
+    @Test
+    void portInUseCallsOnFatalError() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1);
+                ServerSocket socket = new ServerSocket(group.getRaftPort(0), 1, InetAddress.getLoopbackAddress())) {
+            assertThat(socket.isBound()).isTrue();
+            group.startMembers(0);
+            LoopbackGroup.waitUntil("onFatalError is called", () -> group.hasFailed(0));
+        }
+    }
+
+    private RatisOptions.Tls createSelfSignedCredentials(String name)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        Path storeFile = root.resolve(name + ".p12");
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-keystore",
+                storeFile.toString()));
+        command.addAll(List.of(
+                "-genkeypair -alias key -keyalg EC -groupname secp256r1 -ext san=ip:127.0.0.1 -dname CN=%s -storepass %s"
+                        .formatted(name, PASSWORD)
+                        .split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
+        Path certificate = writePem(
+                name + ".pem", "CERTIFICATE", store.getCertificate("key").getEncoded());
+        return new RatisOptions.Tls(
+                certificate,
+                certificate,
+                writePem(
+                        name + ".key",
+                        "PRIVATE KEY",
+                        store.getKey("key", PASSWORD.toCharArray()).getEncoded()));
+    }
+
+    private Path writePem(String fileName, String type, byte[] content) throws IOException {
+        return Files.writeString(
+                root.resolve(fileName),
+                "-----BEGIN %s-----\n%s\n-----END %1$s-----\n"
+                        .formatted(type, Base64.getMimeEncoder().encodeToString(content)));
+    }
+}
