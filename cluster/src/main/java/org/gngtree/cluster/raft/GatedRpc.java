@@ -6,6 +6,8 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -27,12 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Ratis' gRPC layer with a {@link MessageGate} on both directions, and with peer addresses that can change. */
 final class GatedRpc implements RaftServerRpc {
+    private static final int MAX_UNANSWERED_VOTE_COUNT = 2;
+
     private final GrpcFactory grpcFactory;
     private final MessageGate gate;
     private final Function<String, @Nullable Member> memberLookup;
     private final RaftServer gatedServer;
     private final GrpcServicesImpl listener;
     private final Map<RaftPeerId, RaftPeer> peers = new HashMap<>();
+    private final Map<RaftPeerId, Integer> unansweredVoteCounts = new ConcurrentHashMap<>();
+    private final Set<RewindingLogAppender> runningAppenders = ConcurrentHashMap.newKeySet();
     private volatile GrpcServicesImpl sender;
 
     GatedRpc(
@@ -48,29 +54,43 @@ final class GatedRpc implements RaftServerRpc {
         sender = listener;
     }
 
+    static GatedRpc fromDivision(RaftServer.Division division) {
+        return (GatedRpc) division.getRaftServer().getServerRpc();
+    }
+
+    Set<RewindingLogAppender> getRunningAppenders() {
+        return runningAppenders;
+    }
+
     GrpcServicesImpl getSender() {
         return sender;
     }
 
-    /** Replaces the connection to {@code member}, which may be half-open, in a long backoff or to an old address. */
-    void reconnectPeer(Member member) {
+    /** Connects to a member that has restarted or become reachable, possibly at a new address. */
+    synchronized void reconnectPeer(Member member) {
         RaftPeer peer = RatisSettings.createPeer(member);
-        GrpcServicesImpl previousSender;
-        boolean moved;
-        synchronized (this) {
-            previousSender = sender;
-            RaftPeer previousPeer = peers.put(peer.getId(), peer);
-            moved = previousPeer != null && !previousPeer.getAddress().equals(peer.getAddress());
-            // Ratis never updates a peer's address, so a second instance, which is not started, takes over the sending.
-            GrpcServicesImpl newSender = moved ? (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer) : sender;
-            newSender.addRaftPeers(peers.values());
-            sender = newSender;
+        RaftPeer previousPeer = peers.put(peer.getId(), peer);
+        if (previousPeer == null || previousPeer.getAddress().equals(peer.getAddress())) {
+            sender.addRaftPeers(peers.values());
+            resetConnection(peer.getId());
+            return;
         }
-        if (moved) {
-            previousSender.getProxies().close();
-        } else {
-            previousSender.getProxies().resetProxy(peer.getId());
-        }
+        // Ratis never updates a peer's address, so another instance, which is not started, takes over the sending.
+        GrpcServicesImpl previousSender = sender;
+        GrpcServicesImpl newSender = (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer);
+        newSender.addRaftPeers(peers.values());
+        sender = newSender;
+        RatisMember.BACKGROUND.execute(() -> previousSender.getProxies().close());
+    }
+
+    /** Closes a connection that may be half-open or in a long backoff. Ratis would keep using it indefinitely. */
+    void resetConnection(RaftPeerId peerId) {
+        RatisMember.BACKGROUND.execute(() -> {
+            // With the interrupt flag set, Ratis skips a graceful shutdown of 3 s, which an open stream never
+            // completes.
+            Thread.currentThread().interrupt();
+            sender.getProxies().resetProxy(peerId);
+        });
     }
 
     /** Prefers a member's current address to the one in the log. */
@@ -86,7 +106,14 @@ final class GatedRpc implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         gate.checkCandidacy(request);
-        return sender.requestVote(request);
+        RaftPeerId peerId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+        if (unansweredVoteCounts.merge(peerId, 1, Integer::sum) > MAX_UNANSWERED_VOTE_COUNT) {
+            unansweredVoteCounts.remove(peerId);
+            resetConnection(peerId);
+        }
+        RequestVoteReplyProto reply = sender.requestVote(request);
+        unansweredVoteCounts.remove(peerId);
+        return reply;
     }
 
     @Override

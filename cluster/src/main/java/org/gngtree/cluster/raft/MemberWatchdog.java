@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects a member that Ratis has closed or whose storage hangs. A leader commits only what it has flushed itself but
- * keeps sending heartbeats, so without this class its hung disk would block the whole group.
+ * Detects a member that Ratis has closed, storage that hangs and connections that have gone silent. A leader commits
+ * only what it has flushed itself but keeps sending heartbeats, so its hung disk would block the whole group.
  */
 final class MemberWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
@@ -20,6 +20,7 @@ final class MemberWatchdog {
 
     private final RatisMember member;
     private final StallDetector detector = new StallDetector();
+
     private CompletableFuture<StallDetector.Progress> progress;
 
     MemberWatchdog(RatisMember member) {
@@ -51,6 +52,7 @@ final class MemberWatchdog {
             RatisMember.stepDown(division);
         }
         member.snapshotIfLogIsLarge();
+        GatedRpc.fromDivision(division).getRunningAppenders().forEach(RewindingLogAppender::resetConnectionIfSilent);
     }
 
     /** Reading needs a lock that a thread blocked on the disk may hold. */

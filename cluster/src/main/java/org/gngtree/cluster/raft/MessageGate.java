@@ -167,7 +167,9 @@ final class MessageGate {
                     throw new CompletionException(new IOException(name + " cannot acknowledge index "
                             + reply.getMatchIndex() + " in term " + request.getLeaderTerm()));
                 }
-                return reply;
+                return reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                        ? LogReconciler.skipConflictingEntries(division.getRaftLog(), reply)
+                        : reply;
             });
         } finally {
             messageLock.unlock();
@@ -178,10 +180,15 @@ final class MessageGate {
         messageLock.lock();
         try {
             RaftServer.Division division = checkMessage(request.getServerRequest(), request.getLeaderTerm());
+            LogPosition snapshot = LogPosition.fromTermIndex(
+                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+            raiseTerm(request.getLeaderTerm());
+            if (request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
+                LogReconciler.prepareInstallation(division, snapshot);
+            }
             InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
             if (request.getSnapshotChunk().getDone() && reply.getResult() == RaftProtos.InstallSnapshotResult.SUCCESS) {
-                installedSnapshot = LogPosition.fromTermIndex(
-                        TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+                installedSnapshot = snapshot;
                 synchronizer.syncInstalledSnapshot();
             }
             return reply;

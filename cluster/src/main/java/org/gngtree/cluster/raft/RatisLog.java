@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.gngtree.cluster.membership.Peers;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -153,9 +153,13 @@ final class RatisMember implements Closeable {
                 : OptionalLong.empty();
     }
 
+    /** A member that is being added is no voter until the joint configuration has ended. */
     boolean isVoting() {
+        Collection<RaftPeer> previousVoters = division.getRaftConf().getPreviousPeers();
         return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
                 && isInConfiguration(division.getId())
+                && (previousVoters.isEmpty()
+                        || listNames(previousVoters).contains(division.getId().toString()))
                 && gate.isCaughtUp();
     }
 
@@ -185,7 +189,7 @@ final class RatisMember implements Closeable {
     /** Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. */
     void observePeer(PeerMessage message, boolean reconnected) {
         if (reconnected) {
-            BACKGROUND.execute(() -> ((GatedRpc) server.getServerRpc()).reconnectPeer(message.sender()));
+            BACKGROUND.execute(() -> GatedRpc.fromDivision(division).reconnectPeer(message.sender()));
         }
         RaftPeer peer = RatisSettings.createPeer(message.sender());
         long peerTerm = message.state().term();

@@ -2,22 +2,31 @@ package org.gngtree.cluster.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Replicates the leader's log to one follower, which may have lost entries that it had acknowledged. */
 final class RewindingLogAppender extends GrpcLogAppender {
     private static final Logger LOGGER = LoggerFactory.getLogger(RewindingLogAppender.class);
+    private static final long MAX_WAIT_MILLIS = 50;
+    private static final long MIN_RESET_INTERVAL_MILLIS = 3_500;
+    private static final long MAX_RESET_INTERVAL_MILLIS = 30_000;
 
     private final MessageGate gate;
+    /** The duration of silence at which the connection is reset next. Used by the watchdog's thread only. */
+    private long nextResetMillis = MIN_RESET_INTERVAL_MILLIS;
 
     RewindingLogAppender(
             RaftServer.Division division, LeaderState leaderState, FollowerInfo follower, MessageGate gate) {
@@ -25,9 +34,20 @@ final class RewindingLogAppender extends GrpcLogAppender {
         this.gate = gate;
     }
 
+    /** The interval between resets doubles, so that a large message on a slow link is eventually delivered. */
+    void resetConnectionIfSilent() {
+        long silenceMillis = getFollower().getLastRpcResponseTime().elapsedTimeMs();
+        if (silenceMillis < MIN_RESET_INTERVAL_MILLIS) {
+            nextResetMillis = MIN_RESET_INTERVAL_MILLIS;
+        } else if (silenceMillis >= nextResetMillis) {
+            nextResetMillis = silenceMillis + Math.min(silenceMillis, MAX_RESET_INTERVAL_MILLIS);
+            GatedRpc.fromDivision(getServer()).resetConnection(getFollowerId());
+        }
+    }
+
     @Override
     public GrpcServicesImpl getServerRpc() {
-        return ((GatedRpc) getServer().getRaftServer().getServerRpc()).getSender();
+        return GatedRpc.fromDivision(getServer()).getSender();
     }
 
     /** Ratis never sends entries up to the match index again, so a follower with an old disk would not catch up. */
@@ -38,6 +58,31 @@ final class RewindingLogAppender extends GrpcLogAppender {
             getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         }
         return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+    }
+
+    /** Ratis spins after an error if it has nothing to send, and misses a signal that arrives just before it waits. */
+    @Override
+    public long getWaitTimeMs() {
+        return Math.clamp(super.getWaitTimeMs(), hasAppendEntries() ? 0 : 1, MAX_WAIT_MILLIS);
+    }
+
+    /** Returns null if nothing should be sent. */
+    @Override
+    public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+            throws RaftLogIOException {
+        // Ratis would send an unresponsive follower one heartbeat per new entry.
+        if (heartbeat && getHeartbeatWaitTimeMs() > 0) {
+            return null;
+        }
+        try {
+            return super.newAppendEntriesRequest(callId, heartbeat);
+        } catch (RaftLogIOException exception) {
+            // The entries were purged just now, so the next iteration sends the snapshot.
+            if (getFollower().getNextIndex() < getRaftLog().getStartIndex()) {
+                return null;
+            }
+            throw exception;
+        }
     }
 
     /** Verifies the file first, so that a damaged snapshot stops this member and not the follower. */
@@ -58,6 +103,9 @@ final class RewindingLogAppender extends GrpcLogAppender {
     /** Ratis would replace a failed appender with one whose acknowledgements the leader's commit rule ignores. */
     @Override
     public void run() {
+        Set<RewindingLogAppender> runningAppenders =
+                GatedRpc.fromDivision(getServer()).getRunningAppenders();
+        runningAppenders.add(this);
         try {
             super.run();
         } catch (IOException | RuntimeException exception) {
@@ -65,6 +113,8 @@ final class RewindingLogAppender extends GrpcLogAppender {
                 LOGGER.warn("Replication to {} failed; stepping down", getFollowerId(), exception);
                 RatisMember.stepDown(getServer());
             }
+        } finally {
+            runningAppenders.remove(this);
         }
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,6 +49,39 @@ class PartitionTest {
                 group.blockLink(outgoing ? leader : other, outgoing ? other : leader);
             }
             group.commitCommands(10);
+            group.healLinks();
+            group.awaitConvergence();
+        }
+    }
+
+    /** The new leader's log, and with the larger count its snapshot, conflicts with thousands of uncommitted entries. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1000})
+    void deposedLeaderDropsLongUncommittedSuffix(int commandCount) {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT - 500);
+            group.isolateMember(leader);
+            IntStream.range(0, 3000).forEach(command -> group.appendCommand(leader, 200));
+            LoopbackGroup.waitUntil(
+                    "another member leads", () -> group.findLeader().orElse(leader) != leader);
+            group.commitCommands(commandCount, 4000);
+
+            group.healLinks();
+            group.awaitConvergence();
+            group.stopMembers(0, 1, 2);
+            group.startGroup(1);
+        }
+    }
+
+    /** Polls keep succeeding, so only the leader's own timeout can detect the silent connection. */
+    @Test
+    void silentRaftConnectionIsReplaced() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup(10);
+            LoopbackGroup.sleepMillis(1500);
+            group.blockRaftLink(leader, (leader + 1) % 3);
+            group.commitCommands(10);
+            LoopbackGroup.sleepMillis(600);
             group.healLinks();
             group.awaitConvergence();
         }
