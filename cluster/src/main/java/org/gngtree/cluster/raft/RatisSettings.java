@@ -99,6 +99,8 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.ONE_MB);
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.ONE_MB);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        // Only the size limit of 200 MB should trigger cache eviction, which can deadlock with closing the log.
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 10_000);
         // A member that is down must not block the purge, and one that is slightly behind needs no snapshot.
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, 64);

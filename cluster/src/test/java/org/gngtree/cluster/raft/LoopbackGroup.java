@@ -271,7 +271,9 @@ final class LoopbackGroup implements Closeable {
     void awaitConvergence() {
         commitCommands(1);
         Set<Long> expectedIds = Set.copyOf(acknowledgedIds);
-        long lastId = Collections.max(expectedIds);
+        // Concurrent clients append ids out of order, so only an id allocated from here on follows all expected ones.
+        commitCommands(1);
+        long lastId = Collections.max(acknowledgedIds);
         waitUntil("all members vote and have applied id " + lastId, () -> {
             assertThat(failedMembers).doesNotContainAnyElementsOf(running.keySet());
             return running.values().stream()

@@ -97,7 +97,7 @@ class StaleDiskTest {
             int follower = (leader + 1) % 3;
             group.saveDisk(follower);
             for (int commandCount : List.of(10, 2 * (int) RatisSettings.SNAPSHOT_ENTRY_COUNT)) {
-                group.commitCommands(commandCount);
+                group.commitCommands(commandCount, 1000);
                 group.stopMembers(follower);
                 group.restoreDisk(follower);
                 group.startMembers(follower);
