@@ -65,16 +65,15 @@ final class Responses {
     }
 
     private static String describeFailure(IOException failure) {
+        Throwable rootCause = failure;
+        while (rootCause.getCause() != null) {
+            rootCause = rootCause.getCause();
+        }
         if (failure instanceof SSLHandshakeException) {
-            return "TLS handshake failed; check the CA certificate and the host name (" + failure.getMessage() + ")";
+            return "TLS handshake failed; check the CA certificate and the host name (" + rootCause.getMessage() + ")";
         }
         if (failure instanceof ConnectException) {
-            for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-                if (cause instanceof UnresolvedAddressException) {
-                    return "unknown host";
-                }
-            }
-            return "cannot connect";
+            return rootCause instanceof UnresolvedAddressException ? "unknown host" : "cannot connect";
         }
         return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     }
