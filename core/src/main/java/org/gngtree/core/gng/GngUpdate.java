@@ -14,10 +14,13 @@ final class GngUpdate {
     private static final int MAX_EDGE_AGE = 1;
 
     /** A neuron is removed if the largest error exceeds its utility by this factor. */
-    private static final long MAX_ERROR_PER_UTILITY = 64;
+    private static final long MAX_ERROR_PER_UTILITY = 256;
 
     /** A new neuron starts at this fraction of the way from its parent to the parent's candidate row. */
-    private static final double INSERTION_FRACTION = 0.25;
+    private static final double INSERTION_FRACTION = 0.35;
+
+    /** Moving a neuron past the mean of its rows by this factor converges in fewer rounds. */
+    private static final double OVER_RELAXATION = 1.5;
 
     private final NeuronGraph previous;
     private final NeuronGraph graph;
@@ -40,11 +43,12 @@ final class GngUpdate {
             case SEEDING -> update.addSeeds();
             case GROWTH -> {
                 update.ageEdges();
-                update.moveNeurons(true);
+                update.moveNeurons(1, true);
                 update.removeNeurons();
                 update.insertNeurons(round.targetNeuronCount());
             }
-            case REFINEMENT -> update.moveNeurons(false);
+            case REFINEMENT -> update.moveNeurons(OVER_RELAXATION, false);
+            case FINAL -> update.moveNeurons(1, false);
         }
         return update.graph;
     }
@@ -74,8 +78,8 @@ final class GngUpdate {
     }
 
     /** Moves each neuron that won a row to the weighted mean of its own rows and, optionally, its neighbours' rows. */
-    private void moveNeurons(boolean includeNeighbours) {
-        double unit = 1.0 / previous.computeScale();
+    private void moveNeurons(double stepFactor, boolean includeNeighbours) {
+        double unit = stepFactor / previous.computeScale();
         double[][] means = new double[neurons.size()][];
         Arrays.setAll(means, neuron -> computeMean(neuron, unit));
         for (int neuron = 0; neuron < neurons.size(); neuron++) {
@@ -92,7 +96,7 @@ final class GngUpdate {
         }
     }
 
-    /** Returns the mean of the rows that {@code neuron} won, or its centre if it won none. */
+    /** Returns the centre plus the mean of its quantized residuals, each step of which counts as {@code unit}. */
     private double[] computeMean(int neuron, double unit) {
         float[] centre = previous.getCentre(neuron);
         int[] residualSums = neurons.get(neuron).residualSums;
@@ -110,7 +114,7 @@ final class GngUpdate {
         }
     }
 
-    /** Rounding of the residuals can carry a mean of the largest floats past the float32 range. */
+    /** Rounding and over-relaxation can carry a mean of the largest floats past the float32 range. */
     private static float[] toFinite(double[] point) {
         float[] centre = new float[point.length];
         for (int axis = 0; axis < centre.length; axis++) {

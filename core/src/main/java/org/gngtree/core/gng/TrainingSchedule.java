@@ -47,7 +47,7 @@ final class TrainingSchedule {
         } while (neuronCount < finalCount);
         for (int round = 0; round < REFINEMENT_ROUND_COUNT; round++) {
             addRound(
-                    Phase.REFINEMENT,
+                    round < REFINEMENT_ROUND_COUNT - 1 ? Phase.REFINEMENT : Phase.FINAL,
                     finalCount,
                     Math.max(minBatchRowCount, (long) REFINEMENT_ROWS_PER_NEURON * finalCount));
         }
@@ -88,8 +88,10 @@ final class TrainingSchedule {
         SEEDING,
         /** Moves neurons, ages edges, and removes and inserts neurons. */
         GROWTH,
-        /** Moves the winners only. */
-        REFINEMENT
+        /** Moves the winners only, past the means of their rows. */
+        REFINEMENT,
+        /** Moves the winners to the means of their rows. */
+        FINAL
     }
 
     /**

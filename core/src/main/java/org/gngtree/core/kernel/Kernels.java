@@ -12,9 +12,14 @@ public final class Kernels {
     /** The magnitude at which a quantized residual saturates. */
     public static final int MAX_RESIDUAL = 1 << 16;
 
+    private static final int FLOATS_PER_CACHE_LINE = 16;
+
     static final KernelSet SELECTED = selectKernels();
 
     private static final AtomicBoolean WARM_UP_STARTED = new AtomicBoolean();
+
+    /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchRows}. */
+    private static int prefetchSink = 1;
 
     private Kernels() {}
 
@@ -51,5 +56,23 @@ public final class Kernels {
     /** Exchanges the rows that start at the two offsets, which are equal or at least {@code dimension} apart. */
     public static void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
         SELECTED.swapRows(values, firstOffset, secondOffset, dimension);
+    }
+
+    /**
+     * Reads one value from each cache line of rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]}, so that their
+     * cache misses overlap instead of stalling a later loop one after another. Java has no prefetch instruction.
+     */
+    public static void prefetchRows(float[] values, int dimension, int[] rowIndexes, int start, int end) {
+        int bits = 0;
+        for (int axis = 0; axis < dimension + FLOATS_PER_CACHE_LINE - 1; axis += FLOATS_PER_CACHE_LINE) {
+            int offset = Math.min(axis, dimension - 1);
+            for (int index = start; index < end; index++) {
+                bits += Float.floatToRawIntBits(values[rowIndexes[index] * dimension + offset]);
+            }
+        }
+        // The store is rare, so that threads do not contend for its cache line.
+        if (bits == prefetchSink) {
+            prefetchSink++;
+        }
     }
 }

@@ -14,7 +14,6 @@ public final class NearestCentreFinder {
     /** The maximum number of rows per call of {@link #matchRows}. */
     public static final int GROUP_SIZE = KernelSet.GROUP_SIZE;
 
-    private static final int FLOATS_PER_CACHE_LINE = 16;
     private static final int STRIDE = CentreSet.MAX_CENTRE_COUNT;
     private static final int MIN_ACCURATE_KEY = Float.floatToRawIntBits(0x1p-100f);
     private static final int MAX_ACCURATE_KEY = Float.floatToRawIntBits(0x1p120f);
@@ -27,10 +26,6 @@ public final class NearestCentreFinder {
     private final int[] secondCentres = new int[GROUP_SIZE];
     private final double[] nearestDistances = new double[GROUP_SIZE];
     private final double[] secondDistances = new double[GROUP_SIZE];
-
-    /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchRows}. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
 
     public NearestCentreFinder(CentreSet centres) {
         this.centres = centres;
@@ -46,7 +41,7 @@ public final class NearestCentreFinder {
         for (int slot = 0; slot < GROUP_SIZE; slot++) {
             rowOffsets[slot] = rowIndexes[start + Math.min(slot, rowCount - 1)] * centres.getDimension();
         }
-        prefetchRows(values);
+        Kernels.prefetchRows(values, centres.getDimension(), rowIndexes, start, start + rowCount);
         Kernels.SELECTED.computeDistances(values, rowOffsets, centres, distances);
         int centreCount = centres.getCentreCount();
         for (int slot = 0; slot < rowCount; slot++) {
@@ -62,22 +57,6 @@ public final class NearestCentreFinder {
                 matchInFloat64(values, slot);
             }
         }
-    }
-
-    /**
-     * Reads one value per cache line, so that the cache misses of the group overlap instead of stalling the distance loop
-     * one after another. Java has no prefetch instruction.
-     */
-    private void prefetchRows(float[] values) {
-        int lastAxis = centres.getDimension() - 1;
-        int bits = 0;
-        for (int rowOffset : rowOffsets) {
-            for (int axis = 0; axis < lastAxis; axis += FLOATS_PER_CACHE_LINE) {
-                bits ^= Float.floatToRawIntBits(values[rowOffset + axis]);
-            }
-            bits ^= Float.floatToRawIntBits(values[rowOffset + lastAxis]);
-        }
-        prefetchSink ^= bits;
     }
 
     public int getNearestCentre(int slot) {

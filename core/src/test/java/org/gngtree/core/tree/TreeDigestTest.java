@@ -1,0 +1,99 @@
+package org.gngtree.core.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.TestIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The digest depends on the rows, the seed and the leaf size, and on nothing else. */
+class TreeDigestTest {
+    private static final TreeParameters PARAMETERS = new TreeParameters(1, 50);
+
+    @ParameterizedTest
+    @EnumSource
+    void digestIgnoresPartitioningRowOrderAndSubtreeRowLimit(InputKind kind) {
+        RowBlock rows = RowBlock.wrap(9, 1L << 40, kind.generateValues(new SplittableRandom(1), 4000, 9));
+        String expected = TreeFixtures.computeDigest(PARAMETERS, rows);
+        Random random = new Random(kind.ordinal());
+        for (int[] plan : new int[][] {{1, 1}, {7, 150}, {64, 1000}, {3, 4000}}) {
+            assertThat(TreeFixtures.computePartitionedDigest(PARAMETERS, rows, plan[0], plan[1], random))
+                    .as("%d partitions, subtree row limit %d", plan[0], plan[1])
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void digestChangesWithTheSeedTheLeafSizeOneValueOrOneId() {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 2000, 9);
+        List<String> digests = new ArrayList<>();
+        for (TreeParameters parameters : List.of(PARAMETERS, new TreeParameters(2, 50), new TreeParameters(1, 40))) {
+            digests.add(TreeFixtures.computeDigest(parameters, rows));
+        }
+        rows.getValues()[1234] = Math.nextUp(rows.getValues()[1234]);
+        digests.add(TreeFixtures.computeDigest(PARAMETERS, rows));
+        rows.getIds()[1999]++;
+        digests.add(TreeFixtures.computeDigest(PARAMETERS, rows));
+        assertThat(digests).doesNotHaveDuplicates();
+    }
+
+    /** A processor without the requested width runs its widest one, so only an upper bound on the name is asserted. */
+    @ParameterizedTest
+    @CsvSource({
+        "--add-modules=jdk.incubator.vector -XX:UseAVX=3, simd-(512|256|128)",
+        "--add-modules=jdk.incubator.vector -XX:UseAVX=2, simd-(256|128)",
+        "--add-modules=jdk.incubator.vector -XX:MaxVectorSize=16, simd-128",
+        "--add-modules=jdk.incubator.vector -Dgngtree.kernels=scalar, scalar",
+        "-XX:TieredStopAtLevel=1, scalar"
+    })
+    void digestIsTheSameWithAllKernels(String options, String kernelPattern, @TempDir Path directory) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-Xmx256m"));
+        command.addAll(List.of(options.split(" ")));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), TreeDigestTest.class.getName()));
+        Path outputFile = directory.resolve("output");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile())
+                .start();
+        try {
+            String expected = computeDigestsOfAllKinds();
+            assertThat(process.waitFor(10, TimeUnit.MINUTES)).isTrue();
+            assertThat(Files.readAllLines(outputFile).getLast()).matches(kernelPattern + " " + expected);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    /** Runs in the forked JVM, after a warm-up so that compiled kernels are tested. */
+    public static void main(String[] arguments) {
+        Kernels.warmUp();
+        System.out.println(Kernels.getName() + " " + computeDigestsOfAllKinds());
+    }
+
+    private static String computeDigestsOfAllKinds() {
+        return Arrays.stream(InputKind.values())
+                .flatMap(kind -> Stream.of(5, 67).map(dimension -> TestIndex.generateRows(kind, 2000, dimension)))
+                .map(rows -> TreeFixtures.computeDigest(PARAMETERS, rows))
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,57 @@
+package org.gngtree.core.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.gng.TreeParameters;
+import org.junit.jupiter.api.Test;
+
+class UpperTreeTest {
+    private static final TreeParameters PARAMETERS = new TreeParameters(1, 1);
+
+    private final RowBlock rows = RowBlock.wrap(1, 10, new float[] {0, 9, 1, 2, 8});
+    private final UpperTree root = UpperTree.createRoot(PARAMETERS, 1, 5, 10, 14, 2);
+    private final Level level = root.createLevel(List.of(Splitter.ofCentres(new float[] {0, 100, 9}, 1)));
+
+    @Test
+    void childrenAboveTheLimitStayOpenAndSubtreesAreInDepthFirstOrder() {
+        int[] labels = new int[5];
+        level.advanceLabels(rows, labels);
+        assertThat(labels).containsExactly(1, 3, 1, 1, 3);
+        UpperTree tree = root.grow(level, level.takeCensus(10, labels));
+        assertThat(tree.getOpenLabels()).containsExactly(1);
+        assertThat(tree.getSpec(3)).isEqualTo(root.getSpec(0).createChild(2, 2, 11, 14));
+
+        Level second = tree.createLevel(List.of(Splitter.ofIdRanges(10, 13, 2)));
+        assertThat(IntStream.range(0, 6).filter(second::splitsLabel)).containsExactly(1);
+        second.advanceLabels(rows, labels);
+        assertThat(labels).containsExactly(4, 3, 5, 5, 3);
+        tree = tree.grow(second, second.takeCensus(10, labels));
+        assertThat(tree.getOpenLabels()).isEmpty();
+        assertThat(tree.getSubtreeLabels()).containsExactly(4, 5, 3);
+        assertThat(tree.getParentLabel(5)).isEqualTo(1);
+    }
+
+    @Test
+    void censusThatMissesOrRepeatsAPartitionIsRefused() {
+        Census partial = level.takeCensus(10, new int[] {1, 3, 1});
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> root.grow(level, partial))
+                .withMessageContaining("3 rows");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> root.grow(level, partial.merge(partial)))
+                .withMessageContaining("6 rows");
+    }
+
+    @Test
+    void treeWithoutRowsHasNoSubtrees() {
+        UpperTree empty = UpperTree.fromBytes(
+                UpperTree.createRoot(PARAMETERS, 1, 0, 0, -1, 2).toBytes());
+        assertThat(empty.getOpenLabels()).isEmpty();
+        assertThat(empty.getSubtreeLabels()).isEmpty();
+    }
+}
