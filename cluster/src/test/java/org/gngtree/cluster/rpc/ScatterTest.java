@@ -1,0 +1,115 @@
+package org.gngtree.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.system.SystemScheduler;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Item i has replicas on nodes i, i + 1 and i + 2, modulo 5. A reply lists the items that it covers. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ScatterTest {
+    private static final int NODE_COUNT = 5;
+    private static final List<Integer> ITEMS = IntStream.range(0, 40).boxed().toList();
+    private static final HedgePolicy POLICY = new HedgePolicy(Duration.ofMillis(20), 2, Duration.ofMillis(100));
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final CompletableFuture<Boolean> endOfTest = new CompletableFuture<>();
+
+    @AfterEach
+    void releaseCalls() {
+        endOfTest.complete(true);
+        scheduler.close();
+    }
+
+    @Test
+    void coversEveryItemOnceWhenOneNodeIsUnreachableAndAnotherNeverReplies() {
+        assertThat(scatterItems((node, items) -> {
+                    if (node == 1) {
+                        throw createUnreachableError();
+                    }
+                    if (node == 2) {
+                        endOfTest.join();
+                    }
+                }))
+                .isEqualTo(ITEMS);
+    }
+
+    @Test
+    void coversEveryItemOnceWhenHedgedCallsRaceWithTheirOriginals() {
+        Tasks tasks = new Tasks(scheduler);
+        Random random = new Random(1);
+        for (int round = 0; round < 10; round++) {
+            assertThat(scatterItems((node, items) -> tasks.sleep(Duration.ofMillis(random.nextInt(3) * 100))))
+                    .isEqualTo(ITEMS);
+        }
+    }
+
+    @Test
+    void succeedsWhenEveryNodeLacksSomeItemsButEachItemHasOneGoodReplica() {
+        assertThat(scatterItems((node, items) -> {
+                    if (items.stream().anyMatch(item -> node != (item + item % 3) % NODE_COUNT)) {
+                        throw new ApiException(ErrorCode.UNAVAILABLE, "damaged");
+                    }
+                }))
+                .isEqualTo(ITEMS);
+    }
+
+    @Test
+    void failsWhenAllReplicasOfAnItemAreUnreachable() {
+        assertThatThrownBy(() -> scatterItems((node, items) -> {
+                    if (node <= 2) {
+                        throw createUnreachableError();
+                    }
+                }))
+                .isInstanceOf(ApiException.class)
+                .hasMessage("unreachable");
+    }
+
+    @Test
+    void callEachOmitsFailedAndStragglingNodes() {
+        HedgePolicy policy = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofSeconds(30));
+        Map<String, Integer> replies = Scatter.callEach(scheduler, policy, List.of("ok", "failed", "slow"), node -> {
+            if (node.equals("failed")) {
+                throw createUnreachableError();
+            }
+            return node.equals("slow") && endOfTest.join() ? 0 : 1;
+        });
+
+        assertThat(replies).containsOnlyKeys("ok");
+    }
+
+    private List<Integer> scatterItems(BiConsumer<Integer, List<Integer>> behaviour) {
+        Scatter<Integer, List<Integer>> scatter = new Scatter<>(
+                scheduler,
+                POLICY,
+                item -> IntStream.range(item, item + 3)
+                        .mapToObj(node -> String.valueOf(node % NODE_COUNT))
+                        .toList(),
+                (node, items) -> {
+                    behaviour.accept(Integer.parseInt(node), items);
+                    return items;
+                });
+        return scatter.collectReplies(ITEMS).stream()
+                .flatMap(List::stream)
+                .sorted()
+                .toList();
+    }
+
+    private static ApiException createUnreachableError() {
+        return new ApiException(ErrorCode.UNAVAILABLE, "unreachable", new IOException());
+    }
+}
