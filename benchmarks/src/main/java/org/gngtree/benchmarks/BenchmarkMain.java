@@ -5,18 +5,28 @@ import java.util.concurrent.CompletionException;
 import org.gngtree.api.ApiException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code benchmarks/run}. */
 @Command(
         name = "benchmarks/run",
         description = "Measures a running cluster.",
-        mixinStandardHelpOptions = true,
+        abbreviateSynopsis = true,
+        usageHelpWidth = 120,
         showDefaultValues = true,
         sortOptions = false,
         scope = ScopeType.INHERIT,
         subcommands = {LoadCommand.class, RebuildCommand.class})
 public final class BenchmarkMain {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    @SuppressWarnings("UnusedVariable") // Picocli reads the field.
+    private boolean helpRequested;
+
     private BenchmarkMain() {}
 
     public static void main(String[] arguments) {

@@ -18,7 +18,7 @@ public final class QueryLog {
     private record Entry(
             int formatVersion,
             @Nullable String window,
-            double intendedUnixSeconds,
+            long intendedUnixMs,
             int client,
             QueryType type,
             ProbeKind probe,
@@ -43,7 +43,7 @@ public final class QueryLog {
                             .map(Window::name)
                             .findFirst()
                             .orElse(null),
-                    startTime.plusNanos(arrival.intendedNanos()).toEpochMilli() / 1e3,
+                    startTime.plusNanos(arrival.intendedNanos()).toEpochMilli(),
                     arrival.clientIndex(),
                     arrival.query().type(),
                     arrival.query().kind(),
