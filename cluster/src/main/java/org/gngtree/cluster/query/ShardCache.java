@@ -100,26 +100,33 @@ public final class ShardCache {
 
     private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {
         while (true) {
+            long generation = store.getGeneration(name);
+            Entry entry;
             synchronized (this) {
-                Entry entry = entries.get(name);
-                if (entry != null) {
+                entry = entries.get(name);
+                if (entry != null && entry.generation == generation) {
                     entry.referenceCount++;
                     entry.lastUseNanoTime = node.scheduler().getNanoTime();
                     return entry;
                 }
             }
+            if (entry != null) {
+                // An open shard keeps reading a damaged file after a repair has replaced it.
+                evictEntry(entry);
+            }
             openings.computeShared(
                     name,
-                    () -> containsEntry(name) || store.openBlob(name, workClass, source -> openEntry(name, source)));
+                    () -> containsEntry(name)
+                            || store.openBlob(name, workClass, source -> openEntry(name, generation, source)));
         }
     }
 
-    private boolean openEntry(String name, ByteSource source) throws IOException {
+    private boolean openEntry(String name, long generation, ByteSource source) throws IOException {
         // A row takes 4 bytes per dimension in the file and half a byte per dimension in the codes.
         long codeBytes = source.getSize() / 9;
         boolean isResident = reserveSpace(codeBytes);
         try {
-            Entry entry = new Entry(name, Shard.open(source, name, isResident), isResident, codeBytes);
+            Entry entry = new Entry(name, generation, Shard.open(source, name, isResident), isResident, codeBytes);
             synchronized (this) {
                 entries.put(name, entry);
             }
@@ -185,6 +192,7 @@ public final class ShardCache {
 
     private static final class Entry {
         private final String name;
+        private final long generation;
         private final Shard shard;
         private final boolean isResident;
         private final long codeBytes;
@@ -193,8 +201,9 @@ public final class ShardCache {
 
         private volatile long lastUseNanoTime;
 
-        Entry(String name, Shard shard, boolean isResident, long codeBytes) {
+        Entry(String name, long generation, Shard shard, boolean isResident, long codeBytes) {
             this.name = name;
+            this.generation = generation;
             this.shard = shard;
             this.isResident = isResident;
             this.codeBytes = codeBytes;

@@ -37,8 +37,9 @@ public final class BlobStore {
     private final Disk disk;
     private final Scheduler scheduler;
     private final long reservedBytes;
-    private final Map<String, Long> intactSizes = new ConcurrentHashMap<>();
+    private final Map<String, IntactFile> intactFiles = new ConcurrentHashMap<>();
     private final AtomicLong changeCount = new AtomicLong();
+    private final AtomicLong lastGeneration = new AtomicLong();
 
     /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
     public BlobStore(Disk disk, Scheduler scheduler, long reservedBytes) {
@@ -55,7 +56,7 @@ public final class BlobStore {
                     disk.deleteFile(name);
                 } else if (BlobNames.isBlobName(name)) {
                     try (ByteSource source = disk.openFile(name)) {
-                        intactSizes.put(name, source.getSize());
+                        markIntact(name, source.getSize());
                     } catch (IOException error) {
                         LOG.warn("File {} is unreadable: {}", name, error.toString());
                     }
@@ -69,12 +70,19 @@ public final class BlobStore {
 
     /** Returns whether {@code blob} is present with the right size and has not failed a read. */
     public boolean hasBlob(Blob blob) {
-        return Long.valueOf(blob.size()).equals(intactSizes.get(blob.name()));
+        IntactFile file = intactFiles.get(blob.name());
+        return file != null && file.size() == blob.size();
+    }
+
+    /** Returns a number that changes when file {@code name} is replaced, deleted or found damaged. */
+    public long getGeneration(String name) {
+        IntactFile file = intactFiles.get(name);
+        return file == null ? 0 : file.generation();
     }
 
     /** Returns the names of the files that have not failed a read. */
     public SortedSet<String> listIntactNames() {
-        return new TreeSet<>(intactSizes.keySet());
+        return new TreeSet<>(intactFiles.keySet());
     }
 
     /** Returns a number that changes whenever a file is added, removed or found damaged. */
@@ -162,7 +170,7 @@ public final class BlobStore {
 
     /** Records that file {@code name} failed a read, so that it is checked and fetched again. */
     public void markDamaged(String name, String reason) {
-        if (intactSizes.remove(name) != null) {
+        if (intactFiles.remove(name) != null) {
             changeCount.incrementAndGet();
             LOG.warn("File {} is damaged: {}", name, reason);
         }
@@ -179,14 +187,16 @@ public final class BlobStore {
             disk.deleteFile(name);
             return true;
         });
-        intactSizes.remove(name);
+        intactFiles.remove(name);
         changeCount.incrementAndGet();
     }
 
     private void markIntact(String name, long size) {
-        intactSizes.put(name, size);
+        intactFiles.put(name, new IntactFile(size, lastGeneration.incrementAndGet()));
         changeCount.incrementAndGet();
     }
+
+    private record IntactFile(long size, long generation) {}
 
     /** Reads an open file. */
     @FunctionalInterface
