@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
@@ -41,6 +40,7 @@ public final class ReplicaReconciler {
     private Map<String, Long> unreferencedNanoTimes = Map.of();
     private long reconciledChangeCount = -1;
     private volatile Heartbeat report;
+    private volatile Assignment assignment = new Assignment(Map.of(), List.of());
 
     public ReplicaReconciler(NodeContext node, BlobStore store, BlobTransfer transfer, ManifestCache manifests) {
         this.node = node;
@@ -73,7 +73,7 @@ public final class ReplicaReconciler {
                 || changeCount != reconciledChangeCount
                 || !unreferencedNanoTimes.isEmpty()) {
             deleteUnreferencedFiles(catalog);
-            missingBlobs = listAssignedBlobs(catalog)
+            missingBlobs = listAssignedBlobs(catalog).stream()
                     .filter(blob -> !store.hasBlob(blob))
                     .map(Blob::name)
                     .collect(Collectors.toCollection(TreeSet::new));
@@ -119,8 +119,18 @@ public final class ReplicaReconciler {
                 : catalog.requireImport(ownerId).state() == Import.State.ABORTED;
     }
 
-    private Stream<Blob> listAssignedBlobs(Catalog catalog) {
-        return catalog.blobs().values().stream().filter(blob -> blob.replicas().contains(node.getName()));
+    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity, and equals would visit every blob.
+    private List<Blob> listAssignedBlobs(Catalog catalog) {
+        Assignment cached = assignment;
+        if (cached.allBlobs() != catalog.blobs()) {
+            cached = new Assignment(
+                    catalog.blobs(),
+                    catalog.blobs().values().stream()
+                            .filter(blob -> blob.replicas().contains(node.getName()))
+                            .toList());
+            assignment = cached;
+        }
+        return cached.assignedBlobs();
     }
 
     private void fetchMissingBlobs() {
@@ -135,7 +145,7 @@ public final class ReplicaReconciler {
     }
 
     private void scrubBlobs() {
-        for (Blob blob : listAssignedBlobs(node.getCatalog()).toList()) {
+        for (Blob blob : listAssignedBlobs(node.getCatalog())) {
             while (node.getCatalog().hasProgressingBuild()) {
                 node.tasks().sleep(INTERVAL);
             }
@@ -144,4 +154,6 @@ public final class ReplicaReconciler {
             }
         }
     }
+
+    private record Assignment(Map<String, Blob> allBlobs, List<Blob> assignedBlobs) {}
 }
