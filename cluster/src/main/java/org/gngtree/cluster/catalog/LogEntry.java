@@ -13,7 +13,7 @@ public record LogEntry(long fencingTerm, Command command) {
         return CatalogFormat.encodeValue(this);
     }
 
-    static LogEntry fromBytes(byte[] bytes) {
+    public static LogEntry fromBytes(byte[] bytes) {
         return CatalogFormat.decodeValue(bytes, LogEntry.class);
     }
 

@@ -1,0 +1,217 @@
+package org.gngtree.simulation.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.gngtree.api.Answer;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.simulation.runtime.Trace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the clients of one dataset sent and were told, and the checks of that record. Appends are sequential, and so
+ * are rollbacks, so the rows and the meaning of each version number follow from the acknowledgements alone.
+ */
+public final class DatasetHistory {
+    private final Trace trace;
+    private final String name;
+    private final int dimension;
+    private final SortedSet<Long> validRowCounts = new TreeSet<>();
+    private final List<Long> rollbackTargets = new ArrayList<>();
+    private final SortedMap<Long, DatasetStatus.Version> reportedVersions = new TreeMap<>();
+    private final List<RecordedAnswer> answers = new ArrayList<>();
+    private final Map<Long, String> digestsByBuild = new HashMap<>();
+    private float[] values = new float[0];
+    private long acknowledgedRowCount;
+    private long acknowledgedVersion;
+
+    public DatasetHistory(Trace trace, String name, int dimension) {
+        this.trace = trace;
+        this.name = name;
+        this.dimension = dimension;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    public long getAcknowledgedRowCount() {
+        return acknowledgedRowCount;
+    }
+
+    /** Returns the highest version that a client has been told of, or 0. */
+    public long getAcknowledgedVersion() {
+        return acknowledgedVersion;
+    }
+
+    public float[] getRow(long id) {
+        return Arrays.copyOfRange(values, (int) id * dimension, ((int) id + 1) * dimension);
+    }
+
+    /** Records that a client is about to commit {@code rows}, and will retry until it succeeds. */
+    public void beginAppend(float[] rows) {
+        int offset = values.length;
+        values = Arrays.copyOf(values, offset + rows.length);
+        System.arraycopy(rows, 0, values, offset, rows.length);
+        validRowCounts.add((long) values.length / dimension);
+    }
+
+    /** Records the reply to the append that began last. */
+    public void acknowledgeAppend(DatasetStatus status) {
+        acknowledgedRowCount = validRowCounts.last();
+        checkStatus(status, acknowledgedRowCount, 0);
+    }
+
+    public void acknowledgeRollback(long targetVersion) {
+        rollbackTargets.add(targetVersion);
+    }
+
+    void acknowledgeVersion(long version) {
+        acknowledgedVersion = Math.max(acknowledgedVersion, version);
+    }
+
+    /** Checks a status against the row count and the version that were acknowledged before it was requested. */
+    public void checkStatus(DatasetStatus status, long minRowCount, long minVersion) {
+        checkRowCount(status.rowCount(), minRowCount);
+        long latestVersion =
+                status.versions().isEmpty() ? 0 : status.versions().getLast().version();
+        trace.require(
+                latestVersion >= minVersion,
+                "version-lost",
+                () -> status + " lacks acknowledged version " + minVersion);
+        trace.require(
+                status.versions().size() <= status.retainedVersionCount(),
+                "retention",
+                () -> status + " has more versions than it retains");
+        for (DatasetStatus.Version version : status.versions()) {
+            DatasetStatus.Version earlier = reportedVersions.putIfAbsent(version.version(), version);
+            trace.require(
+                    earlier == null || earlier.equals(version),
+                    "version-changed",
+                    () -> name + ": " + earlier + " became " + version);
+        }
+        acknowledgeVersion(latestVersion);
+    }
+
+    /** Checks that {@code rowCount} is the result of whole imports, and includes {@code minRowCount}. */
+    void checkRowCount(long rowCount, long minRowCount) {
+        trace.require(
+                rowCount >= minRowCount && validRowCounts.contains(rowCount),
+                "import-accounting",
+                () -> name + " has " + rowCount + " rows; acknowledged " + minRowCount + ", valid " + validRowCounts);
+    }
+
+    /** Records an answer, whose version must be at least {@code minVersion} unless the request names one. */
+    public void recordAnswer(String source, QueryRequest request, Answer answer, long minVersion) {
+        Long requestedVersion = request.version();
+        trace.require(
+                requestedVersion == null ? answer.version() >= minVersion : answer.version() == requestedVersion,
+                "answer-version",
+                () -> source + " answered with version " + answer.version() + "; requested " + requestedVersion
+                        + ", minimum " + minVersion);
+        answers.add(new RecordedAnswer(source, request, answer));
+    }
+
+    /** Checks the whole record against the final status of the dataset and of its builds, once no call is pending. */
+    public void checkOutcome(DatasetStatus status, List<BuildStatus> builds) {
+        checkStatus(status, acknowledgedRowCount, acknowledgedVersion);
+        Map<Long, BuildStatus> buildsByVersion = resolveVersions(builds);
+        for (DatasetStatus.Version version : reportedVersions.values()) {
+            BuildStatus build = buildsByVersion.get(version.version());
+            trace.require(
+                    build != null
+                            && build.id() == version.buildId()
+                            && build.rowCount() == version.rowCount()
+                            && version.treeDigest().equals(build.treeDigest()),
+                    "version-accounting",
+                    () -> name + ": " + version + " should be the result of " + build);
+        }
+        for (RecordedAnswer recorded : answers) {
+            checkAnswer(recorded, buildsByVersion.get(recorded.answer.version()));
+        }
+        answers.clear();
+    }
+
+    /** Returns the build behind each version. The versions that no build published are the rollbacks, in order. */
+    private Map<Long, BuildStatus> resolveVersions(List<BuildStatus> builds) {
+        Map<Long, BuildStatus> buildsByVersion = new HashMap<>();
+        int committedCount = 0;
+        for (BuildStatus build : builds) {
+            if (build.dataset().equals(name) && build.state() == BuildState.COMMITTED) {
+                checkDigest(build);
+                buildsByVersion.put(Objects.requireNonNull(build.version()), build);
+                committedCount++;
+            }
+        }
+        int expectedVersion = committedCount + rollbackTargets.size();
+        trace.require(
+                acknowledgedVersion == expectedVersion && buildsByVersion.size() == committedCount,
+                "version-accounting",
+                () -> name + " is at version " + acknowledgedVersion + " after " + expectedVersion
+                        + " committed builds and rollbacks");
+        Iterator<Long> targets = rollbackTargets.iterator();
+        for (long version = 1; version <= acknowledgedVersion && targets.hasNext(); version++) {
+            if (!buildsByVersion.containsKey(version)) {
+                buildsByVersion.put(version, buildsByVersion.get(targets.next()));
+            }
+        }
+        return buildsByVersion;
+    }
+
+    private void checkDigest(BuildStatus build) {
+        String expectedDigest = digestsByBuild.computeIfAbsent(build.id(), _ -> computeDigest(build));
+        trace.require(
+                expectedDigest.equals(build.treeDigest()),
+                "digest",
+                () -> build + " differs from the single-process digest " + expectedDigest);
+        trace.incrementCounter("digests checked");
+    }
+
+    /** Builds the tree on one thread from all rows, without upper levels, chunks or shards. */
+    private String computeDigest(BuildStatus build) {
+        TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize());
+        NodeSpec root = NodeSpec.createRoot(parameters, build.rowCount(), 0, build.rowCount() - 1);
+        RowBlock rows = RowBlock.wrap(dimension, 0, Arrays.copyOf(values, (int) build.rowCount() * dimension));
+        return HexFormat.of()
+                .formatHex(SubtreeBuilder.build(parameters, root, rows).root().hash());
+    }
+
+    private void checkAnswer(RecordedAnswer recorded, @Nullable BuildStatus build) {
+        if (build == null) {
+            trace.reportViolation(
+                    "answer-version", recorded.source + " named the unknown version " + recorded.answer.version());
+            return;
+        }
+        List<ReferenceScan.Hit> expected =
+                ReferenceScan.scanRows(values, dimension, (int) build.rowCount(), recorded.request);
+        List<ReferenceScan.Hit> actual = ReferenceScan.toHits(recorded.answer);
+        trace.require(
+                expected.equals(actual),
+                "answer",
+                () -> recorded.source + " returned " + actual.size() + " hits from version " + recorded.answer.version()
+                        + " that differ from the " + expected.size() + " of a scan");
+        trace.incrementCounter("answers checked");
+    }
+
+    private record RecordedAnswer(String source, QueryRequest request, Answer answer) {}
+}

@@ -1,0 +1,89 @@
+package org.gngtree.simulation.check;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulatedDisk;
+import org.gngtree.simulation.runtime.SimulatedFile;
+import org.jspecify.annotations.Nullable;
+
+/** Watches all disks, and checks that a file name always stands for the same bytes. */
+public final class FileMonitor implements ClusterListener {
+    private final SimulatedCluster cluster;
+    private final Map<String, byte[]> originalContents = new HashMap<>();
+
+    public FileMonitor(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void observeDiskOperation(
+            SimulatedNode node, SimulatedDisk.Operation operation, String fileName, @Nullable SimulatedFile file) {
+        if (file == null || !BlobNames.isBlobName(fileName)) {
+            return;
+        }
+        if (operation == SimulatedDisk.Operation.RENAME) {
+            originalContents.computeIfAbsent(fileName, _ -> file.getContents());
+            cluster.getTrace()
+                    .require(
+                            isOriginal(fileName, file),
+                            "file-changed",
+                            () -> node.getName() + " stored other bytes than before under " + fileName);
+        } else if (operation == SimulatedDisk.Operation.DELETE) {
+            checkDeletion(node, fileName, file);
+        }
+    }
+
+    /** Describes a file that lacks replicas, differs from its original or is garbage; returns null if there is none. */
+    public @Nullable String findStorageProblem() {
+        Catalog catalog = cluster.getCommittedCatalog();
+        int replicaCount = cluster.getReplicaCount();
+        for (Blob blob : catalog.blobs().values()) {
+            if (new HashSet<>(blob.replicas()).size() != replicaCount) {
+                return blob + " should have " + replicaCount + " replicas";
+            }
+            for (String replica : blob.replicas()) {
+                if (!holdsOriginal(cluster.getNode(replica), blob.name())) {
+                    return "the replica of " + blob + " on " + replica + " is missing or damaged";
+                }
+            }
+        }
+        for (SimulatedNode node : cluster.getNodes()) {
+            for (String name : node.getMachine().getDisk().getFiles().keySet()) {
+                Blob blob = catalog.blobs().get(name);
+                // Every node may keep the manifests of the retained versions.
+                if (blob == null || !(blob.replicas().contains(node.getName()) || BlobNames.isManifest(name))) {
+                    return name + " on " + node.getName() + " is garbage";
+                }
+            }
+        }
+        return null;
+    }
+
+    private void checkDeletion(SimulatedNode node, String fileName, SimulatedFile file) {
+        Blob blob = cluster.getCommittedCatalog().blobs().get(fileName);
+        if (blob != null && blob.replicas().contains(node.getName()) && isOriginal(fileName, file)) {
+            cluster.getTrace()
+                    .require(
+                            cluster.getNodes().stream().anyMatch(other -> holdsOriginal(other, fileName)),
+                            "file-deleted",
+                            () -> node.getName() + " deleted the last intact replica of " + blob);
+        }
+    }
+
+    private boolean holdsOriginal(SimulatedNode node, String fileName) {
+        SimulatedFile file = node.getMachine().getDisk().getFiles().get(fileName);
+        return file != null && isOriginal(fileName, file);
+    }
+
+    private boolean isOriginal(String fileName, SimulatedFile file) {
+        return Arrays.equals(originalContents.get(fileName), file.getContents());
+    }
+}

@@ -1,0 +1,23 @@
+package org.gngtree.simulation.cluster;
+
+import org.gngtree.api.ClusterApi;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the program of a node. Tests wrap {@link #PRODUCTION} to plant bugs without a switch in production code. */
+@FunctionalInterface
+public interface NodeFactory {
+    NodeFactory PRODUCTION = (descriptor, settings, runtime, log) -> {
+        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);
+        node.start();
+        return node.getApi();
+    };
+
+    /** Starts a node and returns its API. {@code log} is null on a worker. */
+    ClusterApi startNode(
+            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log);
+}

@@ -1,0 +1,95 @@
+package org.gngtree.simulation.runtime;
+
+import org.gngtree.cluster.runtime.Scheduler;
+
+/** A host with a wall clock, a disk and at most one live process. */
+public final class Machine {
+    private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+
+    private final EventLoop loop;
+    private final String name;
+    private final Hardware hardware;
+    private final SimulatedDisk disk;
+    private SimulatedProcess process;
+    private boolean poweredOn = true;
+    private long wallClockOffsetMillis;
+    private int diskSlowdown = 1;
+
+    /** Creates a machine whose process has not been started. */
+    public Machine(EventLoop loop, String name, Hardware hardware, SimulatedDisk.Observer diskObserver) {
+        this.loop = loop;
+        this.name = name;
+        this.hardware = hardware;
+        this.disk = new SimulatedDisk(loop.getRandom(), diskObserver);
+        this.process = new SimulatedProcess(loop, this);
+        process.killProcess();
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    Hardware getHardware() {
+        return hardware;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns the latest process, which may have been killed. */
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    /** Returns whether the operating system runs, and so refuses connections when there is no process. */
+    boolean isPoweredOn() {
+        return poweredOn;
+    }
+
+    /** Replaces the current process by a new one without threads. */
+    public SimulatedProcess startProcess() {
+        killProcess();
+        poweredOn = true;
+        process = new SimulatedProcess(loop, this);
+        return process;
+    }
+
+    /** Kills the process. Unsynced writes stay in the page cache. */
+    public void killProcess() {
+        process.killProcess();
+    }
+
+    /** Kills the process without closing its connections, and discards unsynced writes. */
+    public void cutPower() {
+        killProcess();
+        poweredOn = false;
+        disk.discardUnsyncedChanges();
+    }
+
+    long getEpochMillis() {
+        return START_EPOCH_MILLIS + loop.getNowNanos() / 1_000_000 + wallClockOffsetMillis;
+    }
+
+    public void setWallClockOffset(long offsetMillis) {
+        wallClockOffsetMillis = offsetMillis;
+    }
+
+    /** Multiplies the duration of disk work and of fsync by {@code factor}. */
+    public void setDiskSlowdown(int factor) {
+        diskSlowdown = factor;
+    }
+
+    long drawWorkNanos(Scheduler.WorkClass workClass) {
+        return loop.getRandom()
+                .drawDelay(
+                        switch (workClass) {
+                            case QUERY -> hardware.workNanos() / 10;
+                            case BACKGROUND -> hardware.workNanos();
+                            case DISK -> hardware.diskNanos() * diskSlowdown;
+                        });
+    }
+
+    /** The core count, and the typical durations of a unit of background work and of a disk operation. */
+    public record Hardware(int coreCount, long workNanos, long diskNanos) {}
+}

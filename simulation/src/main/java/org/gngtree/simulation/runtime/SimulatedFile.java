@@ -1,0 +1,91 @@
+package org.gngtree.simulation.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.gngtree.core.data.CorruptDataException;
+
+/** The contents of one file, of which a prefix is durable. */
+public final class SimulatedFile {
+    private byte[] bytes = new byte[0];
+    private int size;
+    private int syncedSize;
+    private boolean damaged;
+
+    public int getSize() {
+        return size;
+    }
+
+    public byte[] getContents() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** Returns whether an injected corruption or truncation changed the contents. */
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    /** Flips one bit, overwrites a range with zeros, or truncates. Open readers see the change. */
+    public void damageContents(SimulationRandom random) {
+        if (size == 0) {
+            return;
+        }
+        damaged = true;
+        int position = random.nextInt(size);
+        switch (random.nextInt(3)) {
+            case 0 -> bytes[position] = (byte) (bytes[position] ^ (1 << random.nextInt(Byte.SIZE)));
+            case 1 -> {
+                byte original = bytes[position];
+                Arrays.fill(bytes, position, Math.min(size, position + 512), (byte) 0);
+                bytes[position] = (byte) ~original;
+            }
+            default -> truncateContents(position);
+        }
+    }
+
+    /** Cuts the file off after {@code newSize} bytes, which must be fewer than it has. */
+    public void truncateContents(int newSize) {
+        damaged = true;
+        size = newSize;
+        syncedSize = Math.min(syncedSize, size);
+    }
+
+    void appendBytes(ByteBuffer source, int length) {
+        if (size + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + length, bytes.length * 2));
+        }
+        source.get(bytes, size, length);
+        size += length;
+    }
+
+    void readFully(long position, ByteBuffer destination) throws CorruptDataException {
+        if (position + destination.remaining() > size) {
+            throw new CorruptDataException(
+                    "a read of " + destination.remaining() + " bytes at " + position + " exceeds the size " + size);
+        }
+        destination.put(bytes, (int) position, destination.remaining());
+    }
+
+    void syncContents() {
+        syncedSize = size;
+    }
+
+    /** Applies a power loss: the unsynced suffix is cut at a random length, and may read as zeros. */
+    void discardUnsyncedContents(SimulationRandom random) {
+        if (syncedSize < size) {
+            size = random.nextBoolean() ? syncedSize : random.nextInt(syncedSize, size + 1);
+            if (random.nextBoolean()) {
+                Arrays.fill(bytes, syncedSize, size, (byte) 0);
+            }
+            syncedSize = size;
+        }
+    }
+
+    SimulatedFile createDurableCopy() {
+        SimulatedFile copy = new SimulatedFile();
+        copy.bytes = getContents();
+        copy.size = size;
+        copy.syncedSize = size;
+        copy.damaged = damaged;
+        return copy;
+    }
+}

@@ -1,0 +1,133 @@
+package org.gngtree.simulation.workload;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.simulation.check.DatasetHistory;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulationRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Sends random queries for one dataset, and passes every answer to its {@link DatasetHistory}. */
+public final class QueryClient {
+    private final SimulatedCluster cluster;
+    private final Client client;
+    private final SimulationRandom random;
+    private final DatasetHistory dataset;
+
+    public QueryClient(SimulatedCluster cluster, DatasetHistory dataset) {
+        this.cluster = cluster;
+        this.client = new Client(cluster);
+        this.random = cluster.getRandom();
+        this.dataset = dataset;
+    }
+
+    /** Draws a query for the latest version, near an acknowledged row. */
+    public QueryRequest drawQuery() {
+        float[] vector = drawRow();
+        for (int axis = 0; axis < vector.length && random.nextBoolean(); axis++) {
+            vector[axis] += random.nextFloat(-0.2f, 0.2f);
+        }
+        if (random.nextBoolean()) {
+            return QueryRequest.createKnn(vector, (int) random.drawLogUniform(1, 2000));
+        }
+        QueryRequest request = random.nextBoolean()
+                ? QueryRequest.createRadius(vector, random.drawLogUniform(1, 4000) / 1000.0)
+                : drawBox(vector, drawRow());
+        return random.drawChance(0.2)
+                ? request.withPage(random.nextLong(dataset.getAcknowledgedRowCount()), random.nextInt(1, 200))
+                : request;
+    }
+
+    /** Returns a query that every row matches, so that it needs every shard. */
+    public QueryRequest createFullQuery() {
+        float[] lower = new float[dataset.getDimension()];
+        float[] upper = new float[dataset.getDimension()];
+        Arrays.fill(lower, -Float.MAX_VALUE);
+        Arrays.fill(upper, Float.MAX_VALUE);
+        return QueryRequest.createBox(lower, upper);
+    }
+
+    /** Sends a query with random version constraints to a random node, and accepts any justified error. */
+    void sendRandomQuery() {
+        long version = dataset.getAcknowledgedVersion();
+        QueryRequest request = drawQuery();
+        if (version > 0 && random.drawChance(0.2)) {
+            request = request.withVersion(Math.max(1, version - random.nextInt(3)));
+        } else if (version > 0 && random.drawChance(0.2)) {
+            request = request.withMinVersion(version);
+        }
+        sendQuery(client.drawNode(), request, random.drawChance(0.03), 0);
+    }
+
+    /**
+     * Makes one attempt on {@code node}, and returns the error if there is no answer.
+     *
+     * @param scan whether to use the cluster's full scan instead of the index
+     * @param expectedMinVersion the oldest version that the caller accepts as the latest one
+     */
+    public Optional<ApiException> sendQuery(
+            SimulatedNode node, QueryRequest request, boolean scan, long expectedMinVersion) {
+        String name = dataset.getName();
+        long acknowledgedVersion = dataset.getAcknowledgedVersion();
+        long minVersion = LongStream.of(
+                        expectedMinVersion,
+                        Objects.requireNonNullElse(request.minVersion(), 0L),
+                        Math.min(acknowledgedVersion, getLastVersionNumber(node.getCatalogAtStart())))
+                .max()
+                .orElseThrow();
+        String source = request.type() + (scan ? " scan on " : " query on ") + node.getName() + " at "
+                + cluster.getLoop().getNowNanos() / 1e9 + " s";
+        try {
+            Answer answer =
+                    client.callNode(node, api -> scan ? api.runScan(name, request) : api.runQuery(name, request));
+            dataset.recordAnswer(source, request, answer, minVersion);
+            return Optional.empty();
+        } catch (ApiException error) {
+            cluster.getTrace().writeLog("client", source + ": " + error.getMessage());
+            cluster.getTrace().incrementCounter("query errors");
+            boolean mayBeAbsent = acknowledgedVersion == 0 || isRetired(request.version());
+            cluster.getTrace()
+                    .require(
+                            error.getCode().isRetryable() || (error.getCode() == ErrorCode.NOT_FOUND && mayBeAbsent),
+                            "query-error",
+                            () -> source + " failed with " + error.getCode() + ": " + error.getMessage());
+            return Optional.of(error);
+        }
+    }
+
+    private long getLastVersionNumber(Catalog catalog) {
+        Dataset committed = catalog.datasets().get(dataset.getName());
+        return committed == null ? 0 : committed.lastVersionNumber();
+    }
+
+    private boolean isRetired(@Nullable Long version) {
+        return version != null
+                && cluster.getCommittedCatalog().requireDataset(dataset.getName()).versions().stream()
+                        .noneMatch(retained -> retained.number() == version);
+    }
+
+    private float[] drawRow() {
+        return dataset.getRow(random.nextLong(dataset.getAcknowledgedRowCount()));
+    }
+
+    /** Returns the box that has the two rows as corners, so that rows lie exactly on its boundary. */
+    private static QueryRequest drawBox(float[] first, float[] second) {
+        float[] lower = new float[first.length];
+        float[] upper = new float[first.length];
+        for (int axis = 0; axis < first.length; axis++) {
+            lower[axis] = Math.min(first[axis], second[axis]);
+            upper[axis] = Math.max(first[axis], second[axis]);
+        }
+        return QueryRequest.createBox(lower, upper);
+    }
+}
