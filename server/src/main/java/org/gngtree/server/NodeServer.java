@@ -29,6 +29,7 @@ import org.gngtree.server.http.ApiServer;
 import org.gngtree.server.http.HttpOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Assembles the process of one node from its configuration. A node has no shutdown procedure: any signal may end it. */
 public final class NodeServer {
@@ -53,6 +54,9 @@ public final class NodeServer {
     public static void run(Path configurationDirectory, String nodeName, Path dataDirectory) throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
         try (DataDirectory directory = DataDirectory.open(dataDirectory, server.configuration.clusterId(), nodeName)) {
+            // The gRPC library of Ratis logs through java.util.logging.
+            SLF4JBridgeHandler.removeHandlersForRootLogger();
+            SLF4JBridgeHandler.install();
             Thread.setDefaultUncaughtExceptionHandler(NodeServer::handleUncaughtFailure);
             server.startNode(directory);
             new CompletableFuture<Void>().join();

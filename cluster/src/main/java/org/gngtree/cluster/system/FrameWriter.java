@@ -75,7 +75,7 @@ final class FrameWriter {
                 writing = false;
                 if (result.isSuccess()) {
                     scheduleWrite();
-                } else {
+                } else if (target.isOpen()) {
                     target.pipeline().fireExceptionCaught(result.cause());
                 }
             });

@@ -14,8 +14,6 @@ public record ApiLimits(int maxQueryCount, int maxAdminCount, int maxUploadCount
     /** A box query of dimension 2,048 takes about 100 KB. */
     public static final int MAX_JSON_BYTES = 1 << 20;
 
-    public static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
-
     /** Returns the production limits for a heap of {@code heapBytes}. A node holds about two copies of each upload. */
     public static ApiLimits createDefault(long heapBytes) {
         return new ApiLimits(256, 128, 64, Math.clamp(heapBytes / 16, ImportSession.MAX_CHUNK_BYTES, 1 << 30));

@@ -21,7 +21,6 @@ import tools.jackson.core.JacksonException;
 /** One HTTP request and its response. Invalid input throws an {@link ApiException} that names the field or parameter. */
 final class Exchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
-    private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
     private final Context context;
 
@@ -71,12 +70,7 @@ final class Exchange {
 
     @Nullable
     String getIdempotencyKey() {
-        String key = context.header(IDEMPOTENCY_KEY);
-        if (key != null && (key.isEmpty() || key.length() > ApiLimits.MAX_IDEMPOTENCY_KEY_LENGTH)) {
-            throw createInvalid("header %s must have 1 to %d characters, not %d"
-                    .formatted(IDEMPOTENCY_KEY, ApiLimits.MAX_IDEMPOTENCY_KEY_LENGTH, key.length()));
-        }
-        return key;
+        return context.header("Idempotency-Key");
     }
 
     /** Parses the body as JSON whatever its Content-Type. An empty body is equivalent to an empty object. */

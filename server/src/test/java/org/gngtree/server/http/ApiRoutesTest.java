@@ -123,14 +123,6 @@ class ApiRoutesTest {
         assertThat(fixture.calls).isEmpty();
     }
 
-    @Test
-    void refusesOverlongIdempotencyKey() {
-        assertProblem(
-                fixture.sendRequest("POST /v1/datasets/d/builds", "", "Idempotency-Key", "k".repeat(256)),
-                ErrorCode.INVALID_REQUEST,
-                "Idempotency-Key");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"GET /", "GET /v2/builds", "GET /v1/datasets/d/query", "PATCH /v1/builds"})
     void reportsUnknownRouteAsProblem(String requestLine) {
