@@ -1,5 +1,6 @@
 package org.gngtree.core.filter;
 
+import java.util.stream.IntStream;
 import org.gngtree.core.tree.Hyperbox;
 
 /**
@@ -23,6 +24,11 @@ public final class CodeFilter {
     private static final double RELATIVE_MARGIN = 0x1p-10;
 
     private static final double UNDERFLOW_MARGIN = 0x1p-20;
+
+    /** Element {@code 16 * first + last} is the table of one axis with 0 for the codes in that range and 1 for the others. */
+    private static final byte[][] RANGE_TABLES = IntStream.range(0, LeafCodes.CELL_COUNT * LeafCodes.CELL_COUNT)
+            .mapToObj(range -> createRangeTable(range / LeafCodes.CELL_COUNT, range % LeafCodes.CELL_COUNT))
+            .toArray(byte[][]::new);
 
     private final int pairCount;
     private final float[] positions;
@@ -62,10 +68,12 @@ public final class CodeFilter {
             float origin = box.lower()[axis];
             int firstCode = LeafCodes.computeCode(Math.max(queryBox.lower()[axis], origin), origin, scale);
             int lastCode = LeafCodes.computeCode(Math.min(queryBox.upper()[axis], box.upper()[axis]), origin, scale);
-            for (int code = 0; code < LeafCodes.CELL_COUNT; code++) {
-                table[axis * LeafCodes.CELL_COUNT + code] =
-                        (byte) (((code - firstCode) | (lastCode - code)) >>> (Integer.SIZE - 1));
-            }
+            System.arraycopy(
+                    RANGE_TABLES[firstCode * LeafCodes.CELL_COUNT + lastCode],
+                    0,
+                    table,
+                    axis * LeafCodes.CELL_COUNT,
+                    LeafCodes.CELL_COUNT);
         }
         scaledLimit = 0;
         refinesSurvivors = false;
@@ -84,6 +92,14 @@ public final class CodeFilter {
             }
         }
         return survivors;
+    }
+
+    private static byte[] createRangeTable(int firstCode, int lastCode) {
+        byte[] entries = new byte[LeafCodes.CELL_COUNT];
+        for (int code = 0; code < entries.length; code++) {
+            entries[code] = (byte) ((code < firstCode || code > lastCode) ? 1 : 0);
+        }
+        return entries;
     }
 
     private float computeCellDistance(byte[] codes, int offset, int stride) {

@@ -16,6 +16,7 @@ final class SimdFilterKernels implements FilterKernels {
     private static final VectorShape SHAPE = VectorShape.preferredShape();
     private static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
     private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
+    private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
     private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
     private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
 
@@ -32,6 +33,9 @@ final class SimdFilterKernels implements FilterKernels {
         0.5f, 4.5f, 8.5f, 12.5f, 0.5f, 4.5f, 8.5f, 12.5f, 0.5f, 4.5f, 8.5f, 12.5f, 0.5f, 4.5f, 8.5f, 12.5f
     };
     private static final int FLOAT_BIAS_BITS = Float.floatToRawIntBits(FLOAT_ROUNDING_BIAS);
+
+    /** A scan ends early once all its rows exceed the threshold. See journal/shard-format.md for other intervals. */
+    private static final int PAIRS_PER_EXIT_CHECK = 8;
 
     private static DoubleVector loadDoubles(float[] values, int offset) {
         return (DoubleVector)
@@ -117,34 +121,32 @@ final class SimdFilterKernels implements FilterKernels {
 
     @Override
     public void fillDistanceTable(float[] positions, float[] cellWidths, int axisCount, byte[] table) {
-        FloatVector centres = FloatVector.fromArray(FLOATS, FIRST_CELL_CENTRES, 0);
+        FloatVector firstCentres = FloatVector.fromArray(FLOATS, FIRST_CELL_CENTRES, 0);
         for (int axis = 0; axis < axisCount; axis += FLOATS.length() / LANES_PER_AXIS) {
             FloatVector position =
                     FloatVector.fromArray(FLOATS, positions, axis).rearrange(AXIS_OF_LANE);
             FloatVector width = FloatVector.fromArray(FLOATS, cellWidths, axis).rearrange(AXIS_OF_LANE);
-            computeEntries(position, width, centres)
-                    .or(computeEntries(position, width, centres.add(1)).lanewise(VectorOperators.LSHL, Byte.SIZE))
-                    .or(computeEntries(position, width, centres.add(2)).lanewise(VectorOperators.LSHL, 2 * Byte.SIZE))
-                    .or(computeEntries(position, width, centres.add(3)).lanewise(VectorOperators.LSHL, 3 * Byte.SIZE))
-                    .reinterpretAsBytes()
-                    .intoArray(table, axis * LeafCodes.CELL_COUNT);
+            FloatVector halfWidth = width.mul(CELL_HALF_WIDTH);
+            IntVector entries = IntVector.zero(INTS);
+            for (int cell = Integer.BYTES - 1; cell >= 0; cell--) {
+                // Keep this a loop: unrolled into four helper calls, the method ran four times slower.
+                // Clamps work on the bit patterns, because integer min and max are cheaper.
+                FloatVector gap = position.sub(width.mul(firstCentres.add(cell)))
+                        .abs()
+                        .sub(halfWidth)
+                        .reinterpretAsInts()
+                        .max(0)
+                        .reinterpretAsFloats();
+                IntVector entry = gap.mul(gap)
+                        .sub(0.5f)
+                        .add(FLOAT_ROUNDING_BIAS)
+                        .reinterpretAsInts()
+                        .sub(FLOAT_BIAS_BITS)
+                        .min(MAX_TABLE_ENTRY);
+                entries = entries.lanewise(VectorOperators.LSHL, Byte.SIZE).or(entry);
+            }
+            entries.reinterpretAsBytes().intoArray(table, axis * LeafCodes.CELL_COUNT);
         }
-    }
-
-    /** Clamps through the bit patterns, because integer min and max are cheaper than their floating-point forms. */
-    private static IntVector computeEntries(FloatVector position, FloatVector width, FloatVector cellCentres) {
-        FloatVector gap = position.sub(width.mul(cellCentres))
-                .abs()
-                .sub(width.mul(CELL_HALF_WIDTH))
-                .reinterpretAsInts()
-                .max(0)
-                .reinterpretAsFloats();
-        return gap.mul(gap)
-                .sub(0.5f)
-                .add(FLOAT_ROUNDING_BIAS)
-                .reinterpretAsInts()
-                .sub(FLOAT_BIAS_BITS)
-                .min(MAX_TABLE_ENTRY);
     }
 
     @Override
@@ -172,6 +174,10 @@ final class SimdFilterKernels implements FilterKernels {
             ByteVector highEntries =
                     highCodes.selectFrom(ByteVector.fromArray(BYTES, table, tableOffset + LeafCodes.CELL_COUNT));
             sums = sums.lanewise(VectorOperators.SUADD, lowEntries.lanewise(VectorOperators.SUADD, highEntries));
+            if ((pair + 1) % PAIRS_PER_EXIT_CHECK == 0
+                    && !sums.compare(VectorOperators.ULE, (byte) threshold).anyTrue()) {
+                return 0;
+            }
         }
         return sums.compare(VectorOperators.ULE, (byte) threshold).toLong();
     }

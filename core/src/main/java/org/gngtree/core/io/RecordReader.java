@@ -44,7 +44,7 @@ public final class RecordReader {
         long endPosition = layout.position() + (long) Math.ceilDiv(endRecord, blockRecordCount) * blockSize;
         int size = Math.toIntExact(Math.min(endPosition, layout.getEndPosition()) - loadedPosition);
         if (size > bytes.length) {
-            bytes = new byte[Math.max(size, 2 * bytes.length)];
+            bytes = new byte[Math.max(size, Math.min(2 * bytes.length, MAX_READ_SIZE))];
             buffer = Buffers.wrap(bytes);
         }
         source.readFully(loadedPosition, buffer.clear().limit(size));

@@ -2,20 +2,19 @@ package org.gngtree.core.shard;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.tree.Hyperbox;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tree node as a shard holds it in memory for searching. Its rows are consecutive in its {@link StoredSubtree}.
  *
  * @param childIndex the index that the parent's splitter assigns to this node's rows
  * @param codeChecksum the CRC32C of a leaf's codes; 0 for an inner node
- * @param repeatMasks for each code block of a leaf, the rows that are bitwise equal to their predecessor; empty if there
- *     are none, and for an inner node
+ * @param repeatedRow null for an inner node and for most leaves
  * @param children empty for a leaf
  */
 public record ShardNode(
@@ -26,11 +25,9 @@ public record ShardNode(
         long maxId,
         Region region,
         int codeChecksum,
-        long[] repeatMasks,
+        @Nullable RepeatedRow repeatedRow,
         List<ShardNode> children) {
-    static final long[] NO_REPEATS = {};
-
-    private static final int SCALAR_SIZE = 2 + 3 * Integer.BYTES + 2 * Long.BYTES + Double.BYTES;
+    private static final int SCALAR_SIZE = 3 + 2 * Integer.BYTES + 2 * Long.BYTES + Double.BYTES;
 
     /** The heap size of a node's objects without the contents of their arrays. */
     private static final int OBJECT_OVERHEAD_BYTES = 160;
@@ -39,18 +36,8 @@ public record ShardNode(
         return children.isEmpty();
     }
 
-    /** Returns the repeated rows of code block {@code block}. */
-    public long getRepeatMask(int block) {
-        return repeatMasks.length == 0 ? 0 : repeatMasks[block];
-    }
-
-    /** Returns the first row after {@code row} that does not repeat its predecessor. Rows are relative to this leaf. */
-    public int findRepeatEnd(int row) {
-        int end = row + 1;
-        while (end < rowCount && ((getRepeatMask(end / Long.SIZE) >>> (end % Long.SIZE)) & 1) != 0) {
-            end++;
-        }
-        return end;
+    int getRepeatedRowSize() {
+        return repeatedRow == null ? 0 : repeatedRow.getSerializedSize();
     }
 
     /** Returns this node and its descendants in depth-first order. */
@@ -58,7 +45,7 @@ public record ShardNode(
         return Stream.concat(Stream.of(this), children.stream().flatMap(ShardNode::streamNodes));
     }
 
-    /** Returns the size of a node that has no repeat masks, in memory. */
+    /** Returns the size of a node that has no repeated row, in memory. */
     static long estimateNodeBytes(int dimension) {
         return OBJECT_OVERHEAD_BYTES + 3L * dimension * Float.BYTES;
     }
@@ -66,14 +53,14 @@ public record ShardNode(
     /**
      * Serializes this node and its descendants in depth-first order. Each has uint8 child index, uint8 child count, int32
      * row count, int64 minimum and maximum id, float32 lower bounds, upper bounds and centre, float64 radius, int32 code
-     * checksum, int32 repeat mask count and int64 repeat masks.
+     * checksum, and uint8 1 followed by the {@link RepeatedRow}, or 0.
      */
     byte[] toBytes() {
         List<ShardNode> nodes = streamNodes().toList();
         int nodeSize = SCALAR_SIZE + 3 * region.centre().length * Float.BYTES;
         return Buffers.encode(
                 Math.toIntExact(nodes.stream()
-                        .mapToLong(node -> nodeSize + (long) node.repeatMasks.length * Long.BYTES)
+                        .mapToLong(node -> nodeSize + (long) node.getRepeatedRowSize())
                         .sum()),
                 buffer -> {
                     for (ShardNode node : nodes) {
@@ -87,8 +74,10 @@ public record ShardNode(
                         Buffers.putFloats(buffer, node.region.centre());
                         buffer.putDouble(node.region.radius())
                                 .putInt(node.codeChecksum)
-                                .putInt(node.repeatMasks.length);
-                        Arrays.stream(node.repeatMasks).forEach(buffer::putLong);
+                                .put((byte) (node.repeatedRow == null ? 0 : 1));
+                        if (node.repeatedRow != null) {
+                            node.repeatedRow.writeTo(buffer);
+                        }
                     }
                 });
     }
@@ -106,14 +95,12 @@ public record ShardNode(
         Hyperbox box = new Hyperbox(Buffers.getFloats(buffer, dimension), Buffers.getFloats(buffer, dimension));
         Region region = new Region(box, Buffers.getFloats(buffer, dimension), buffer.getDouble());
         int codeChecksum = buffer.getInt();
-        int maskCount = buffer.getInt();
-        long[] repeatMasks = maskCount == 0 ? NO_REPEATS : new long[maskCount];
-        Arrays.setAll(repeatMasks, _ -> buffer.getLong());
+        RepeatedRow repeatedRow = buffer.get() == 0 ? null : RepeatedRow.readFrom(buffer, dimension, rowCount);
         List<ShardNode> children = new ArrayList<>();
         for (int childRow = firstRow; children.size() < childCount; childRow += children.getLast().rowCount) {
             children.add(readNode(buffer, dimension, childRow));
         }
         return new ShardNode(
-                childIndex, firstRow, rowCount, minId, maxId, region, codeChecksum, repeatMasks, List.copyOf(children));
+                childIndex, firstRow, rowCount, minId, maxId, region, codeChecksum, repeatedRow, List.copyOf(children));
     }
 }

@@ -79,7 +79,7 @@ public final class StoredSubtree {
         long nodeBytes = ShardNode.estimateNodeBytes(rowFormat.dimension());
         return (residentCodes == null ? 0 : residentCodes.length)
                 + root.streamNodes()
-                        .mapToLong(node -> nodeBytes + (long) node.repeatMasks().length * Long.BYTES)
+                        .mapToLong(node -> nodeBytes + node.getRepeatedRowSize())
                         .sum();
     }
 

@@ -9,7 +9,7 @@ import org.gngtree.core.io.Checksums;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
-/** Derives what search needs from a {@link Subtree}: balls, id ranges, repeat masks and codes. */
+/** Derives what search needs from a {@link Subtree}: balls, id ranges, repeated rows and codes. */
 final class SubtreeEncoder {
     private final RowBlock rows;
     private final byte[] codes;
@@ -35,24 +35,6 @@ final class SubtreeEncoder {
         return rowChecksum;
     }
 
-    /** See {@link ShardNode#repeatMasks}. */
-    static long[] findRepeats(RowBlock rows, int firstRow, int rowCount) {
-        int dimension = rows.getDimension();
-        float[] values = rows.getValues();
-        long[] masks = ShardNode.NO_REPEATS;
-        for (int row = 1; row < rowCount; row++) {
-            int offset = (firstRow + row) * dimension;
-            if (values[offset] == values[offset - dimension]
-                    && Arrays.equals(values, offset, offset + dimension, values, offset - dimension, offset)) {
-                if (masks.length == 0) {
-                    masks = new long[Math.ceilDiv(rowCount, LeafCodes.BLOCK_ROW_COUNT)];
-                }
-                masks[row / LeafCodes.BLOCK_ROW_COUNT] |= 1L << (row % LeafCodes.BLOCK_ROW_COUNT);
-            }
-        }
-        return masks;
-    }
-
     private ShardNode encodeNode(TreeNode node) {
         return node.isLeaf() ? encodeLeaf(node) : encodeInnerNode(node);
     }
@@ -73,7 +55,7 @@ final class SubtreeEncoder {
                 rows.getIds()[firstRow + rowCount - 1],
                 region,
                 Checksums.computeCrc(codes, firstRow * bytesPerRow, rowCount * bytesPerRow),
-                findRepeats(rows, firstRow, rowCount),
+                RepeatedRow.find(rows, firstRow, rowCount),
                 List.of());
     }
 
@@ -90,15 +72,7 @@ final class SubtreeEncoder {
         }
         Region region = extendBall(Region.createPoint(node.box(), sums, node.rowCount()), children);
         return new ShardNode(
-                node.childIndex(),
-                node.firstRow(),
-                node.rowCount(),
-                minId,
-                maxId,
-                region,
-                0,
-                ShardNode.NO_REPEATS,
-                children);
+                node.childIndex(), node.firstRow(), node.rowCount(), minId, maxId, region, 0, null, children);
     }
 
     /** Extends the ball to the farthest row of {@code nodes}, skipping nodes whose own ball is already inside. */

@@ -24,7 +24,7 @@ import org.gngtree.core.tree.UpperTree;
 /**
  * Checks one stored subtree from its rows. Every row must lie in the box, ball and id range of its leaf, of every ancestor
  * and of the manifest's region, and every splitter from the root of the upper tree down must assign it to that leaf. Codes,
- * repeat masks, counts and the hash must equal their recomputed values.
+ * repeated rows, counts and the hash must equal their recomputed values.
  */
 final class SubtreeVerifier {
     private final UpperTree upperTree;
@@ -108,8 +108,8 @@ final class SubtreeVerifier {
         enclosingBounds.forEach(bounds -> checkBounds(bounds, rowBox, path));
         assignments.forEach(assignment -> checkAssignment(assignment, path));
         checkCodes(leaf, path);
-        if (!Arrays.equals(leaf.repeatMasks(), SubtreeEncoder.findRepeats(leafRows, 0, rowCount))) {
-            reporter.accept("the repeat masks of leaf " + path + " differ from its rows");
+        if (!Objects.equals(leaf.repeatedRow(), RepeatedRow.find(leafRows, 0, rowCount))) {
+            reporter.accept("the repeated row of leaf " + path + " differs from its rows");
         }
         rowChecksum += RowChecksum.sumRows(leafRows);
         return TreeHash.hashLeaf(leafRows, 0, rowCount, leaf.region().box());

@@ -2,16 +2,22 @@ package org.gngtree.core.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.shard.TestIndex;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,6 +38,24 @@ class SearchPruningTest {
         vector[0] *= 1.001f;
         assertThat(countReadBytes(rows, new Query.Knn(vector, kind.name().endsWith("IDENTICAL") ? 100 : 1)))
                 .isLessThan(ROW_BYTES / 10);
+    }
+
+    /** Every leaf also holds other rows, so no box or ball excludes it. */
+    @Test
+    void knnSkipsDuplicatesInLeavesThatAreSplitById() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.MOSTLY_IDENTICAL, ROW_COUNT, DIMENSION);
+        int leafCount = 30;
+        int leafSize = ROW_COUNT / leafCount;
+        List<TreeNode> leaves = IntStream.range(0, leafCount)
+                .mapToObj(leaf -> TreeNode.createLeaf(leaf, rows, leaf * leafSize, leafSize))
+                .toList();
+        TreeNode root = TreeNode.createInnerNode(0, Splitter.ofIdRanges(0, ROW_COUNT - 1, leafCount), leaves);
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        ShardWriter.write(file, TestIndex.INSTANCE_ID, List.of(new Subtree(root, rows)));
+        float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
+        vector[0] *= 1.001f;
+        assertThat(countReadBytes(file.toByteArray(), rows, new Query.Knn(vector, 100)))
+                .isLessThan(ROW_BYTES / 5);
     }
 
     @Test
@@ -60,7 +84,10 @@ class SearchPruningTest {
     }
 
     private long countReadBytes(RowBlock rows, Query query) throws IOException {
-        byte[] file = TestIndex.build(rows, 1024, ROW_COUNT).files().getFirst();
+        return countReadBytes(TestIndex.build(rows, 1024, ROW_COUNT).files().getFirst(), rows, query);
+    }
+
+    private long countReadBytes(byte[] file, RowBlock rows, Query query) throws IOException {
         Shard shard = Shard.open(createCountingSource(new ArrayByteSource(file)), TestIndex.INSTANCE_ID, true);
         readByteCount = 0;
         assertThat(ShardSearcher.search(List.of(shard), query, Double.POSITIVE_INFINITY))

@@ -118,17 +118,22 @@ class ShardVerifierTest {
                                 leaf.region().centre(),
                                 leaf.region().radius() * 0.999),
                         leaf.codeChecksum(),
-                        leaf.repeatMasks(),
+                        leaf.repeatedRow(),
                         List.of())),
                 "outside the ball of node root/");
         assertProblems(
                 replaceFirstLeaf((leaf, _) -> copyNode(
-                        leaf, leaf.maxId() - 1, leaf.region(), leaf.codeChecksum(), leaf.repeatMasks(), List.of())),
+                        leaf, leaf.maxId() - 1, leaf.region(), leaf.codeChecksum(), leaf.repeatedRow(), List.of())),
                 "outside the id range");
         assertProblems(
-                replaceFirstLeaf((leaf, _) ->
-                        copyNode(leaf, leaf.maxId(), leaf.region(), leaf.codeChecksum(), new long[] {2}, List.of())),
-                "repeat masks");
+                replaceFirstLeaf((leaf, _) -> copyNode(
+                        leaf,
+                        leaf.maxId(),
+                        leaf.region(),
+                        leaf.codeChecksum(),
+                        new RepeatedRow(new float[DIMENSION], new long[] {2}),
+                        List.of())),
+                "the repeated row");
     }
 
     @Test
@@ -138,7 +143,7 @@ class ShardVerifierTest {
                     codes[0] ^= 1;
                     int checksum =
                             Checksums.computeCrc(codes, 0, leaf.rowCount() * LeafCodes.getBytesPerRow(DIMENSION));
-                    return copyNode(leaf, leaf.maxId(), leaf.region(), checksum, leaf.repeatMasks(), List.of());
+                    return copyNode(leaf, leaf.maxId(), leaf.region(), checksum, leaf.repeatedRow(), List.of());
                 }),
                 "the codes of leaf");
     }
@@ -198,11 +203,16 @@ class ShardVerifierTest {
         }
         List<ShardNode> children = new ArrayList<>(node.children());
         children.set(0, mapFirstLeaf(children.getFirst(), mapper));
-        return copyNode(node, node.maxId(), node.region(), 0, node.repeatMasks(), children);
+        return copyNode(node, node.maxId(), node.region(), 0, node.repeatedRow(), children);
     }
 
     private static ShardNode copyNode(
-            ShardNode node, long maxId, Region region, int codeChecksum, long[] repeatMasks, List<ShardNode> children) {
+            ShardNode node,
+            long maxId,
+            Region region,
+            int codeChecksum,
+            RepeatedRow repeatedRow,
+            List<ShardNode> children) {
         return new ShardNode(
                 node.childIndex(),
                 node.firstRow(),
@@ -211,7 +221,7 @@ class ShardVerifierTest {
                 maxId,
                 region,
                 codeChecksum,
-                repeatMasks,
+                repeatedRow,
                 children);
     }
 }
