@@ -30,6 +30,7 @@ public final class ApiServer implements AutoCloseable {
 
     private final AccessControl accessControl;
     private final Admission admission;
+    private final ProblemResponses problems = new ProblemResponses();
     private final Javalin javalin;
 
     private ApiServer(ClusterApi api, HttpOptions options) {
@@ -72,7 +73,11 @@ public final class ApiServer implements AutoCloseable {
     private static void configureJetty(JavalinConfig config, HttpOptions options) {
         ApiLimits limits = options.limits();
         var threadPool = new QueuedThreadPool(
-                limits.maxQueryCount() + limits.maxAdminCount() + limits.maxUploadCount() + SPARE_THREAD_COUNT,
+                limits.maxQueryCount()
+                        + limits.maxAdminCount()
+                        + limits.maxUploadCount()
+                        + ProblemResponses.MAX_DISCARDING_THREAD_COUNT
+                        + SPARE_THREAD_COUNT,
                 MIN_THREAD_COUNT);
         threadPool.setName("http");
         config.startup.showJavalinBanner = false;
@@ -91,14 +96,13 @@ public final class ApiServer implements AutoCloseable {
         }
         config.routes.exception(
                 EndpointNotFound.class,
-                (_, context) -> ProblemResponses.sendProblem(
+                (_, context) -> problems.sendProblem(
                         context,
                         ErrorCode.NOT_FOUND,
                         "no route matches %s %s".formatted(context.req().getMethod(), context.path())));
         config.routes.exception(
                 ApiException.class,
-                (exception, context) ->
-                        ProblemResponses.sendProblem(context, exception.getCode(), exception.getMessage()));
+                (exception, context) -> problems.sendProblem(context, exception.getCode(), exception.getMessage()));
         config.routes.exception(Exception.class, (exception, context) -> sendInternalError(context, exception));
     }
 
@@ -115,8 +119,8 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
-    private static void sendInternalError(Context context, Throwable exception) {
+    private void sendInternalError(Context context, Throwable exception) {
         LOGGER.error("{} {} failed", context.req().getMethod(), context.path(), exception);
-        ProblemResponses.sendProblem(context, ErrorCode.INTERNAL, "internal error: " + exception);
+        problems.sendProblem(context, ErrorCode.INTERNAL, "internal error: " + exception);
     }
 }

@@ -3,9 +3,14 @@ package org.gngtree.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gngtree.server.http.ApiFixture.assertProblem;
 
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
+import org.gngtree.server.config.NodeAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -77,6 +83,26 @@ class AdmissionTest {
             assertThat(fixture.calls).isEmpty();
             fixture.startRequest(UPLOAD, removeLength(createBody(100_000))).join();
             assertThat(fixture.calls).containsExactly("uploadChunk[1,0,\"100000 bytes\"]");
+        }
+    }
+
+    /** The second response shows that the server read the refused body instead of closing the connection. */
+    @Test
+    void refusesBeforeTheBodyArrivesAndKeepsTheConnection() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS);
+                var socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            OutputStream output = socket.getOutputStream();
+            var input = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+            int bodyBytes = ImportSession.MAX_CHUNK_BYTES + 1;
+
+            output.write((UPLOAD + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + bodyBytes + "\r\n\r\n")
+                    .getBytes(StandardCharsets.US_ASCII));
+            assertThat(input.readLine()).startsWith("HTTP/1.1 413");
+            output.write(new byte[bodyBytes]);
+            output.write("GET /v1/node HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                    .getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(input.readAllAsString()).contains("request_too_large", "HTTP/1.1 200");
         }
     }
 
