@@ -186,9 +186,9 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
         return ApiCall.create(method, "/v1/datasets/" + encodeName(dataset) + suffix);
     }
 
-    /** Returns the name as one path segment. Empty and dot segments would select another resource. */
+    /** Returns the name as one path segment. Servers and proxies may treat dot segments and slashes as structure. */
     private static String encodeName(String name) {
-        if (name.isEmpty() || name.equals(".") || name.equals("..")) {
+        if (name.isEmpty() || name.equals(".") || name.equals("..") || name.contains("/")) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "'" + name + "' is not a valid name");
         }
         return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");

@@ -2,6 +2,7 @@ package org.gngtree.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
@@ -42,12 +43,12 @@ class GngTreeClientTest {
 
         Answer answer = cluster.createClient(options -> options.withToken("secret"))
                 .runQuery(
-                        "a b/c?", QueryRequest.createKnn(new float[] {1, 2}, 1).withMinVersion(3L));
+                        "a b#c?", QueryRequest.createKnn(new float[] {1, 2}, 1).withMinVersion(3L));
 
         assertThat(answer.ids()).containsExactly(7);
         assertThat(answer.squaredDistances()).containsExactly(0.5);
         FakeNode.Request request = node.getRequests().getFirst();
-        assertThat(request.line()).isEqualTo("POST /v1/datasets/a%20b%2Fc%3F/query");
+        assertThat(request.line()).isEqualTo("POST /v1/datasets/a%20b%23c%3F/query");
         assertThat(request.headers().getFirst("Authorization")).isEqualTo("Bearer secret");
         assertThat(request.body())
                 .asString()
@@ -182,6 +183,15 @@ class GngTreeClientTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> ClientOptions.create(List.of(endpoint)))
                 .withMessageContaining("http://HOST:PORT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "..", "a/b"})
+    void refusesNamesThatAreNotOnePathSegment(String name) throws IOException {
+        FakeNode node = cluster.addNode(_ -> SUCCESS);
+
+        assertThatThrownBy(() -> cluster.createClient().deleteDataset(name)).hasMessageContaining("not a valid name");
+        assertThat(node.getRequests()).isEmpty();
     }
 
     @Test

@@ -20,6 +20,9 @@ public final class FbinFormat {
 
     /** Writes all rows of {@code rows}. The file appears, or replaces an existing one, only when it is complete. */
     public static void writeFile(Path file, RowSource rows) throws IOException {
+        if (!VectorFormat.FBIN.matchesExtension(file)) {
+            throw new IllegalArgumentException("the output file must have the extension .fbin, got " + file);
+        }
         if (rows.getRowCount() > MAX_ROW_COUNT) {
             throw new IllegalArgumentException(
                     "an .fbin file holds at most " + MAX_ROW_COUNT + " rows, got " + rows.getRowCount());

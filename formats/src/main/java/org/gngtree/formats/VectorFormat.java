@@ -25,15 +25,18 @@ enum VectorFormat {
     }
 
     private static VectorFormat detectFormat(Path file) throws InvalidVectorFileException {
-        String name = file.toString().toLowerCase(Locale.ROOT);
         for (VectorFormat format : values()) {
-            if (name.endsWith(format.getExtension())) {
+            if (format.matchesExtension(file)) {
                 return format;
             }
         }
         String extensions =
                 Arrays.stream(values()).map(VectorFormat::getExtension).collect(Collectors.joining(", "));
         throw new InvalidVectorFileException(file, "the extension must be one of " + extensions);
+    }
+
+    boolean matchesExtension(Path file) {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(getExtension());
     }
 
     private String getExtension() {

@@ -1,0 +1,48 @@
+# Generators, client failover and command start-up
+
+All figures are measured on a shared 32-core machine that other jobs loaded heavily, so only their ratios mean much.
+
+## Rotating the synthetic clusters
+
+`skewed` needs 1,001 random rotations, and every worker generates millions of rows. Dense matrices would take 16 MB at
+64 dimensions and 16 GB at 2,048 (calculated; not built). Two rounds of Hadamard transform, permutation and sign flips
+take O(d log d) time and 8 KB per dimension. Normal values come from a 65,536-entry table, which fixes their bits on
+every JVM but cuts the tails near four deviations.
+
+One pinned core, 64 dimensions, three runs of 1M rows in one JVM:
+
+| Distribution | Million rows/s | Creation |
+|---|---|---|
+| `skewed` | 1.02, 1.37, 1.30 | 49 ms, class loading included |
+| `balanced` | 1.29, 1.38, 2.09 | 10 ms |
+| `manifold` | 1.70, 1.85, 1.76 | 1 ms |
+| `duplicates` | 5.68, 6.40, 6.27 | 14 ms |
+| `uniform` | 5.15, 5.50, 5.59 | 8 ms |
+
+## Detecting a paused node
+
+The kernel of a paused node still accepts connections, so only silence reveals it. No single timeout works: a query
+should move on within seconds, while `verify` may take minutes. The client therefore probes `GET /v1/node` while it
+waits, and abandons the node when a probe goes unanswered. The limit doubles with each round over the endpoints, because
+a fixed one would abandon every attempt when all nodes are merely slow. Hedging the request itself was not built: it
+would duplicate 32 MiB uploads and full verifications.
+
+## Start-up time
+
+`dataset status`, three alternating runs at a load average above 100, in user CPU seconds:
+
+| JVM options | CPU seconds |
+|---|---|
+| default | 2.53, 2.70, 2.09 |
+| C1 only (`-XX:TieredStopAtLevel=1`) | 1.42, 1.49, 1.72 |
+| AOT cache | 1.88, 1.98, 2.04 |
+| both | 1.04, 1.22, 0.87 |
+
+Short commands use C1 only. The AOT cache lost: it is 37 MB, takes 7.5 CPU seconds to create after every rebuild, and
+its training run needs a server.
+
+## Stopping a loopback cluster
+
+A pid file alone can name a reused pid, and Java reports a zombie as alive. A pid therefore counts only while the
+process's arguments name the node's data directory. Nodes are crash-only, so `cluster stop` sends SIGKILL, which also
+ends a paused node.
