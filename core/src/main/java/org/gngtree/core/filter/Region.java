@@ -47,9 +47,14 @@ public record Region(Hyperbox box, float[] centre, double radius) {
         return new Region(box, centre, Math.max(radius, Math.sqrt(maxDistance) * ROUND_UP));
     }
 
-    /** Returns the radius of a ball around {@code otherCentre} that contains this ball. */
+    /**
+     * Returns the radius of a ball around {@code otherCentre} that contains this ball. It is rounded up twice, so that it
+     * is never below the radius that {@link #extendBall} computes from the same rows, which verification requires.
+     */
     public double computeEnclosingRadius(float[] otherCentre) {
-        return (Math.sqrt(ReferenceDistance.computeSquaredDistance(otherCentre, centre, 0)) + radius) * ROUND_UP;
+        return (Math.sqrt(ReferenceDistance.computeSquaredDistance(otherCentre, centre, 0)) + radius)
+                * ROUND_UP
+                * ROUND_UP;
     }
 
     /** Returns the squared distance from {@code vector} to the centre, within a relative error of 2^-36. */

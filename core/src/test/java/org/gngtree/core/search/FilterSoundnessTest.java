@@ -50,6 +50,8 @@ class FilterSoundnessTest {
 
     private static void checkBall(RowBlock rows, Region region, byte[] codes, float[] vector) {
         CodeFilter filter = new CodeFilter(vector.length);
+        Region recentred = new Region(region.box(), vector, 0).extendBall(rows, 0, rows.getRowCount());
+        assertThat(region.computeEnclosingRadius(vector)).isGreaterThanOrEqualTo(recentred.radius());
         double lowerBound = region.computeLowerBound(vector, region.estimateCentreDistance(vector));
         for (int row = 0; row < rows.getRowCount(); row++) {
             double distance = IndependentScan.measureRow(rows, row, vector);
