@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 /** Item i has replicas on nodes i, i + 1 and i + 2, modulo 5. A reply lists the items that it covers. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ScatterTest {
-    private static final int NODE_COUNT = 5;
+    private static final int SERVER_COUNT = 5;
     private static final List<Integer> ITEMS = IntStream.range(0, 40).boxed().toList();
     private static final HedgePolicy POLICY = new HedgePolicy(Duration.ofMillis(20), 2, Duration.ofMillis(100));
 
@@ -61,7 +61,7 @@ class ScatterTest {
     @Test
     void succeedsWhenEveryNodeLacksSomeItemsButEachItemHasOneGoodReplica() {
         assertThat(scatterItems((node, items) -> {
-                    if (items.stream().anyMatch(item -> node != (item + item % 3) % NODE_COUNT)) {
+                    if (items.stream().anyMatch(item -> node != (item + item % 3) % SERVER_COUNT)) {
                         throw new ApiException(ErrorCode.UNAVAILABLE, "damaged");
                     }
                 }))
@@ -97,7 +97,7 @@ class ScatterTest {
                 scheduler,
                 POLICY,
                 item -> IntStream.range(item, item + 3)
-                        .mapToObj(node -> String.valueOf(node % NODE_COUNT))
+                        .mapToObj(node -> String.valueOf(node % SERVER_COUNT))
                         .toList(),
                 (node, items) -> {
                     behaviour.accept(Integer.parseInt(node), items);
