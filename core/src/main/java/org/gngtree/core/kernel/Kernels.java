@@ -62,7 +62,7 @@ public final class Kernels {
      * Reads one value from each cache line of rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]}, so that their
      * cache misses overlap instead of stalling a later loop one after another. Java has no prefetch instruction.
      */
-    public static void prefetchRows(float[] values, int dimension, int[] rowIndexes, int start, int end) {
+    static void prefetchRows(float[] values, int dimension, int[] rowIndexes, int start, int end) {
         int bits = 0;
         for (int axis = 0; axis < dimension + FLOATS_PER_CACHE_LINE - 1; axis += FLOATS_PER_CACHE_LINE) {
             int offset = Math.min(axis, dimension - 1);

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.gng.RowGroups;
-import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
 
@@ -23,7 +22,6 @@ import org.gngtree.core.tree.UpperTree;
  * appended to one temporary file per shard: per batch and subtree, an int32 size and an encoded {@link RowBlock}.
  */
 final class ShardRowStore {
-    private static final int PREFETCH_ROW_COUNT = 32;
 
     private final UpperTree tree;
     private final ShardPlan plan;
@@ -118,14 +116,11 @@ final class ShardRowStore {
     private void copyResidentRows(int shard, List<RowBlock> subtrees) {
         for (IndexedBlock block : blocks) {
             int[] rowIndexes = block.shards().getRowIndexes();
-            int end = block.shards().getStart(shard + 1);
-            for (int start = block.shards().getStart(shard); start < end; start += PREFETCH_ROW_COUNT) {
-                int prefetchEnd = Math.min(end, start + PREFETCH_ROW_COUNT);
-                Kernels.prefetchRows(block.rows().getValues(), tree.getDimension(), rowIndexes, start, prefetchEnd);
-                for (int index = start; index < prefetchEnd; index++) {
-                    int row = rowIndexes[index];
-                    subtrees.get(subtreeIndexes[block.labels()[row]]).addRow(block.rows(), row);
-                }
+            for (int index = block.shards().getStart(shard);
+                    index < block.shards().getStart(shard + 1);
+                    index++) {
+                int row = rowIndexes[index];
+                subtrees.get(subtreeIndexes[block.labels()[row]]).addRow(block.rows(), row);
             }
         }
     }

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.TestIndex;
@@ -52,6 +53,17 @@ class TreeDigestTest {
         rows.getIds()[1999]++;
         digests.add(TreeFixtures.computeDigest(PARAMETERS, rows));
         assertThat(digests).doesNotHaveDuplicates();
+    }
+
+    /** Detects a machine or a code change that builds another tree, with which a lost shard could not be rebuilt. */
+    @Test
+    void digestEqualsTheRecordedValue() {
+        float[] values = new float[5000 * 20];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = (Hashes.combine(1, index) >> 40) * 0x1p-23f;
+        }
+        assertThat(TreeFixtures.computeDigest(PARAMETERS, RowBlock.wrap(20, 0, values)))
+                .isEqualTo("9665ebd26b501912efb2af86ac97ec1cb13f88733582ed1590bbc06c3a51284d");
     }
 
     /** A processor without the requested width runs its widest one, so only an upper bound on the name is asserted. */
