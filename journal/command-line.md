@@ -41,6 +41,16 @@ would duplicate 32 MiB uploads and full verifications.
 Short commands use C1 only. The AOT cache lost: it is 37 MB, takes 7.5 CPU seconds to create after every rebuild, and
 its training run needs a server.
 
+The demo starts six JVMs, and their start-up and JIT compilation dominate it. Pinned to two cores, one run each:
+
+| Node options | Wall seconds | CPU seconds |
+|---|---|---|
+| default (two runs) | 46.9, 50.4 | 91, 91 |
+| scalar kernels | 39.7 | 75 |
+| scalar kernels and C1 only | 28.5 | 52 |
+
+The demo uses the last row, which leaves a margin below one minute. `cluster start` keeps the production options.
+
 ## Stopping a loopback cluster
 
 A pid file alone can name a reused pid, and Java reports a zombie as alive. A pid therefore counts only while the

@@ -64,7 +64,7 @@ final class ClusterCommands {
                     int timeoutSeconds)
             throws IOException, InterruptedException {
         ClusterShape shape = new ClusterShape(coordinatorCount, workerCount, zoneCount, firstPort);
-        printStatus(LoopbackCluster.startCluster(directory, shape, Duration.ofSeconds(timeoutSeconds)));
+        printStatus(LoopbackCluster.startCluster(directory, shape, "", Duration.ofSeconds(timeoutSeconds)));
     }
 
     @Command(name = "status", description = "Show the nodes and their processes.")

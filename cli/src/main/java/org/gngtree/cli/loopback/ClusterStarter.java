@@ -25,12 +25,14 @@ final class ClusterStarter {
 
     private final LoopbackCluster cluster;
     private final List<NodeProcess> nodes;
+    private final String javaOptions;
     private final Map<NodeProcess, Process> startedProcesses = new LinkedHashMap<>();
     private final long startNanos = System.nanoTime();
 
-    ClusterStarter(LoopbackCluster cluster, List<NodeProcess> nodes) {
+    ClusterStarter(LoopbackCluster cluster, List<NodeProcess> nodes, String javaOptions) {
         this.cluster = cluster;
         this.nodes = nodes;
+        this.javaOptions = javaOptions;
     }
 
     LoopbackStatus startNodes(Duration timeout) throws IOException, InterruptedException {
@@ -68,7 +70,7 @@ final class ClusterStarter {
         }
         OptionalInt usedPort = node.findUsedPort();
         if (usedPort.isEmpty()) {
-            startedProcesses.put(node, node.startProcess("-Xms64m -Xmx" + computeHeapMebibytes() + "m"));
+            startedProcesses.put(node, node.startProcess("-Xms64m -Xmx" + computeHeapMebibytes() + "m " + javaOptions));
         } else if (hasElapsed(GRACE_PERIOD)) {
             throw new CommandFailure(
                     "cannot start %s: another process uses its port %d".formatted(name, usedPort.getAsInt()));

@@ -61,13 +61,13 @@ public final class LoopbackCluster implements AutoCloseable {
     }
 
     /** Creates the cluster if {@code directory} has none, starts the nodes that are down and waits until it is ready. */
-    public static LoopbackStatus startCluster(Path directory, ClusterShape shape, Duration timeout)
+    public static LoopbackStatus startCluster(Path directory, ClusterShape shape, String javaOptions, Duration timeout)
             throws IOException, InterruptedException {
         PrivateFiles.createDirectories(directory);
         try (var _ = lockDirectory(directory)) {
             shape.writeConfiguration(directory);
             try (LoopbackCluster cluster = open(directory)) {
-                return new ClusterStarter(cluster, cluster.nodes).startNodes(timeout);
+                return new ClusterStarter(cluster, cluster.nodes, javaOptions).startNodes(timeout);
             }
         }
     }

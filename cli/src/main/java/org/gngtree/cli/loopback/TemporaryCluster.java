@@ -12,6 +12,12 @@ import org.gngtree.server.config.ClusterConfiguration;
 
 /** A loopback cluster in a temporary directory. Closing it, or an interrupt of the JVM, removes processes and files. */
 public final class TemporaryCluster implements Closeable {
+    /**
+     * The nodes live for seconds, too briefly to repay the optimizing compiler, without which the SIMD kernels are slow.
+     * These options nearly halve the demo's time on two cores (journal/command-line.md) and change no result.
+     */
+    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -Dgngtree.kernels=scalar";
+
     private final Path directory;
     private final Thread owner = Thread.currentThread();
     private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
@@ -32,7 +38,7 @@ public final class TemporaryCluster implements Closeable {
     }
 
     public LoopbackStatus startNodes(Duration timeout) throws IOException, InterruptedException {
-        return LoopbackCluster.startCluster(directory, new ClusterShape(null, null, null, null), timeout);
+        return LoopbackCluster.startCluster(directory, new ClusterShape(null, null, null, null), JAVA_OPTIONS, timeout);
     }
 
     @Override
