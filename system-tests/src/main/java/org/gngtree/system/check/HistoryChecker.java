@@ -1,0 +1,106 @@
+package org.gngtree.system.check;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.system.history.History;
+import org.gngtree.system.history.Operation;
+
+/** Checks a history against every {@link Property}. */
+public final class HistoryChecker {
+    private static final Pattern VERSION_FILE = Pattern.compile("(\\d{1,18})-(shard|manifest)-.*");
+
+    private HistoryChecker() {}
+
+    public static Report checkHistory(History history, CheckOptions options, DigestOracle oracle) throws IOException {
+        Report report = new Report();
+        report.addNote(summarizeOperations(history));
+
+        AppendCheck appends = new AppendCheck(history, report);
+        appends.checkRowCounts();
+
+        SortedMap<Long, List<BuildObservation>> builds = BuildObservation.groupByBuild(history);
+        builds.values().forEach(observations -> ProgressCheck.checkBuild(observations, report));
+        SubmissionCheck submissions = new SubmissionCheck(history, builds, report);
+        submissions.checkRetries();
+        submissions.checkAcknowledgedBuilds(options.allowFailedBuilds());
+
+        VersionCheck versions = new VersionCheck(history, builds, report);
+        versions.checkDatasetReplies();
+        versions.checkVerifyReplies(options.allowDamagedFiles());
+        SortedMap<Long, BuildStatus> committedBuilds = new TreeMap<>();
+        versions.getVersions().values().forEach(build -> committedBuilds.put(build.id(), build));
+
+        ErrorCheck errors = new ErrorCheck(history, versions.getVersions(), report);
+        errors.checkErrors();
+        if (options.windows().isEmpty()) {
+            report.skipProperty(Property.AVAILABLE_QUERIES);
+        }
+        options.windows().forEach(window -> AvailabilityCheck.checkWindow(history, window, errors, report));
+
+        checkFiles(options.listings(), committedBuilds.keySet(), report);
+        new AnswerCheck(report).checkAnswers(history, versions.getVersions(), appends.getRows());
+        for (BuildStatus build : committedBuilds.values()) {
+            checkDigest(build, appends.getRows(), oracle, report);
+        }
+        return report;
+    }
+
+    private static void checkDigest(BuildStatus build, DatasetRows rows, DigestOracle oracle, Report report)
+            throws IOException {
+        report.countCase(Property.REPRODUCIBLE_DIGEST);
+        Optional<DatasetRows> input = rows.findPrefix(build.rowCount());
+        String expected = input.isPresent()
+                ? oracle.computeDigest(input.get(), build.seed(), build.leafSize())
+                : "none, because no append ends at row_count " + build.rowCount();
+        if (!expected.equals(build.treeDigest())) {
+            report.addViolation(
+                    Property.REPRODUCIBLE_DIGEST,
+                    "build %d has tree_digest %s, expected %s".formatted(build.id(), build.treeDigest(), expected));
+        }
+    }
+
+    private static void checkFiles(List<FileListing> listings, Set<Long> committedBuildIds, Report report) {
+        if (listings.isEmpty()) {
+            report.skipProperty(Property.IMMUTABLE_FILES);
+        }
+        Map<String, FileListing> firstListings = new HashMap<>();
+        for (FileListing listing : listings) {
+            listing.hashes().forEach((name, hash) -> {
+                Matcher matcher = VERSION_FILE.matcher(name);
+                if (!matcher.matches() || !committedBuildIds.contains(Long.valueOf(matcher.group(1)))) {
+                    return;
+                }
+                FileListing first = firstListings.putIfAbsent(name, listing);
+                if (first != null) {
+                    report.countCase(Property.IMMUTABLE_FILES);
+                    if (!hash.equals(first.hashes().get(name))) {
+                        report.addViolation(
+                                Property.IMMUTABLE_FILES,
+                                "%s differs between %s and %s".formatted(name, first.source(), listing.source()));
+                    }
+                }
+            });
+        }
+    }
+
+    private static String summarizeOperations(History history) {
+        List<Operation> operations = history.operations();
+        return "%d operations by %d clients; count by HTTP status (0 is no reply): %s"
+                .formatted(
+                        operations.size(),
+                        operations.stream().map(Operation::client).distinct().count(),
+                        operations.stream()
+                                .collect(
+                                        Collectors.groupingBy(Operation::status, TreeMap::new, Collectors.counting())));
+    }
+}

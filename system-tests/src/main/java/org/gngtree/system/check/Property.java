@@ -1,0 +1,41 @@
+package org.gngtree.system.check;
+
+/** What the checker tests, each with the number of cases below which a history proves too little. */
+public enum Property {
+    ATOMIC_VERSIONS("P1", "every version is one committed build, and never changes", 50),
+    VERSION_ORDER("P1", "an answer has the requested version, and no node returns to an older one", 100),
+    IMMUTABLE_FILES("P1", "a version's files are byte-identical on every node and at every time", 1),
+    VALID_TREE("P2", "verify finds every input row in one leaf and inside all its boxes", 1),
+    EXACT_KNN("P3", "a kNN answer equals the full scan of its version", 30),
+    EXACT_RADIUS("P3", "a radius answer equals the full scan of its version", 10),
+    EXACT_BOX("P3", "a box answer equals the full scan of its version", 10),
+    EXPLICIT_ERRORS("P3", "an error is a problem object: 503, or a 4xx that the request deserves", 0),
+    AVAILABLE_QUERIES("P1", "queries succeed in the given time windows", 10),
+    REPRODUCIBLE_DIGEST("P4", "a committed digest equals that of the single-process build", 2),
+    DURABLE_APPENDS("P5", "an acknowledged import or generate stays, whole and once", 2),
+    DURABLE_BUILDS("P5", "an acknowledged build stays listed, and commits unless it is cancelled", 2),
+    IDEMPOTENT_RETRIES("P5", "a repeated submission or import creates one build or session", 2),
+    MONOTONIC_PROGRESS("P5", "progress and state never go backwards, across all clients", 30);
+
+    private final String promise;
+    private final String description;
+    private final int minCaseCount;
+
+    Property(String promise, String description, int minCaseCount) {
+        this.promise = promise;
+        this.description = description;
+        this.minCaseCount = minCaseCount;
+    }
+
+    public String getPromise() {
+        return promise;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+
+    public int getMinCaseCount() {
+        return minCaseCount;
+    }
+}

@@ -1,0 +1,93 @@
+package org.gngtree.system.history;
+
+import java.util.List;
+import java.util.Optional;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DatasetStatus;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One HTTP exchange. Times are Unix microseconds, advanced by the monotonic clock of the recording process.
+ *
+ * @param callId shared by all attempts of one request: retries, failovers and deliberate duplicates
+ * @param status the HTTP status, or {@link #NO_REPLY}
+ * @param reply the reply body; a JSON string if the body was not JSON
+ * @param transportError why no reply arrived
+ */
+public record Operation(
+        String client,
+        long callId,
+        String endpoint,
+        long invokedMicros,
+        long completedMicros,
+        Request request,
+        int status,
+        @Nullable JsonNode reply,
+        @Nullable String transportError) {
+    public static final int NO_REPLY = 0;
+
+    /** The client that reads the final state after all other clients have stopped. */
+    public static final String AUDITOR = "auditor";
+
+    /** The API's JSON representation, tolerating the fields that a later server adds. */
+    public static final JsonMapper MAPPER = ApiJson.MAPPER
+            .rebuild()
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    public boolean hasSucceeded() {
+        return status / 100 == 2;
+    }
+
+    /** Returns whether the cluster refused the request, so that it has no effect and a retry is pointless. */
+    public boolean wasRefused() {
+        return status / 100 == 4;
+    }
+
+    public boolean hasType(OperationType type) {
+        return request.type() == type;
+    }
+
+    public <T> T parseBody(Class<T> type) {
+        return MAPPER.treeToValue(request.body(), type);
+    }
+
+    public <T> T parseReply(Class<T> type) {
+        return MAPPER.treeToValue(reply, type);
+    }
+
+    /** Returns the builds in the reply, which is empty for errors and for requests that return no build. */
+    public List<BuildStatus> parseBuilds() {
+        if (!hasSucceeded()) {
+            return List.of();
+        }
+        if (hasType(OperationType.LIST_BUILDS)) {
+            return parseReply(BuildList.class).builds();
+        }
+        boolean returnsBuild = hasType(OperationType.SUBMIT_BUILD)
+                || hasType(OperationType.GET_BUILD)
+                || hasType(OperationType.CANCEL_BUILD);
+        return returnsBuild ? List.of(parseReply(BuildStatus.class)) : List.of();
+    }
+
+    /** Returns the dataset in the reply, if there is one. */
+    public Optional<DatasetStatus> parseDataset() {
+        boolean returnsDataset = hasType(OperationType.COMMIT_IMPORT)
+                || hasType(OperationType.GENERATE)
+                || hasType(OperationType.GET_DATASET)
+                || hasType(OperationType.ROLLBACK);
+        return returnsDataset && hasSucceeded() ? Optional.of(parseReply(DatasetStatus.class)) : Optional.empty();
+    }
+
+    /** Returns enough detail to find this operation in the history file. */
+    public String describeExchange() {
+        return "[%s %s%s by %s, invoked_micros %d, status %d]"
+                .formatted(request.method(), endpoint, request.path(), client, invokedMicros, status);
+    }
+
+    private record BuildList(List<BuildStatus> builds) {}
+}

@@ -1,0 +1,18 @@
+package org.gngtree.system.history;
+
+/** The requests that the workload sends. */
+public enum OperationType {
+    BEGIN_IMPORT,
+    UPLOAD_CHUNK,
+    COMMIT_IMPORT,
+    ABORT_IMPORT,
+    GENERATE,
+    GET_DATASET,
+    ROLLBACK,
+    SUBMIT_BUILD,
+    GET_BUILD,
+    LIST_BUILDS,
+    CANCEL_BUILD,
+    QUERY,
+    VERIFY
+}

@@ -1,0 +1,123 @@
+package org.gngtree.system.workload;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.gngtree.system.history.Operation;
+import org.gngtree.system.history.OperationType;
+import org.gngtree.system.history.Request;
+import org.gngtree.system.history.RowBatch;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Sends single HTTP requests and passes each exchange to a listener. Thread-safe. */
+public final class Recorder implements AutoCloseable {
+    private final ClusterAccess access;
+    private final HttpClient httpClient;
+    private final int dimension;
+    private final Consumer<Operation> listener;
+    private final long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private final long startNanos = System.nanoTime();
+    private final AtomicLong callCount = new AtomicLong();
+
+    public Recorder(ClusterAccess access, int dimension, Consumer<Operation> listener) throws IOException {
+        this.access = access;
+        this.httpClient = access.createHttpClient();
+        this.dimension = dimension;
+        this.listener = listener;
+    }
+
+    public List<String> getEndpoints() {
+        return access.endpoints();
+    }
+
+    /** Returns the time on the history's clock. */
+    public long getMicros() {
+        return startMicros + (System.nanoTime() - startNanos) / 1000;
+    }
+
+    public long createCallId() {
+        return callCount.incrementAndGet();
+    }
+
+    /** Sends {@code request} once. A failure of the connection or a timeout is part of the result. */
+    public Operation sendRequest(String client, long callId, String endpoint, Request request, Duration timeout)
+            throws InterruptedException {
+        HttpRequest httpRequest = createHttpRequest(endpoint, request);
+        int status = Operation.NO_REPLY;
+        JsonNode reply = null;
+        String transportError = null;
+        long invokedMicros = getMicros();
+        // HttpRequest.timeout ends at the reply headers, and a node can be paused in the middle of the body.
+        CompletableFuture<HttpResponse<String>> future =
+                httpClient.sendAsync(httpRequest, HttpResponse.BodyHandlers.ofString());
+        try {
+            HttpResponse<String> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            status = response.statusCode();
+            reply = parseReply(response.body());
+        } catch (ExecutionException exception) {
+            transportError = String.valueOf(exception.getCause());
+        } catch (TimeoutException exception) {
+            transportError = "timeout after " + timeout.toMillis() + " ms";
+        } finally {
+            future.cancel(true);
+        }
+        Operation operation = new Operation(
+                client, callId, endpoint, invokedMicros, getMicros(), request, status, reply, transportError);
+        listener.accept(operation);
+        return operation;
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    private HttpRequest createHttpRequest(String endpoint, Request request) {
+        HttpRequest.Builder builder = access.createRequest(endpoint, request.path());
+        if (request.idempotencyKey() != null) {
+            builder.header("Idempotency-Key", request.idempotencyKey());
+        }
+        HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.noBody();
+        if (request.body() != null) {
+            builder.header("Content-Type", "application/json");
+            body = HttpRequest.BodyPublishers.ofString(request.body().toString());
+        } else if (request.type() == OperationType.UPLOAD_CHUNK) {
+            builder.header("Content-Type", "application/octet-stream");
+            body = HttpRequest.BodyPublishers.ofByteArray(encodeRows(Objects.requireNonNull(request.rows())));
+        }
+        return builder.method(request.method(), body).build();
+    }
+
+    private byte[] encodeRows(RowBatch rows) {
+        int rowCount = Math.toIntExact(rows.rowCount());
+        float[] values = new float[rowCount * dimension];
+        rows.createGenerator(dimension).generateRows(rows.firstRow(), rowCount, values);
+        ByteBuffer buffer = ByteBuffer.allocate(values.length * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        buffer.asFloatBuffer().put(values);
+        return buffer.array();
+    }
+
+    private static @Nullable JsonNode parseReply(String body) {
+        try {
+            return body.isEmpty() ? null : Operation.MAPPER.readTree(body);
+        } catch (JacksonException exception) {
+            return Operation.MAPPER.getNodeFactory().stringNode(body);
+        }
+    }
+}

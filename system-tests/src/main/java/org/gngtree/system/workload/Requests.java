@@ -1,0 +1,98 @@
+package org.gngtree.system.workload;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.system.history.Operation;
+import org.gngtree.system.history.OperationType;
+import org.gngtree.system.history.Request;
+import org.gngtree.system.history.RowBatch;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Creates the requests for one dataset. Each request that takes an idempotency key gets a new one. Thread-safe. */
+public final class Requests {
+    private final String dataset;
+    private final String datasetPath;
+    private final int dimension;
+    private final AtomicLong keyCount = new AtomicLong();
+
+    public Requests(String dataset, int dimension) {
+        this.dataset = dataset;
+        this.datasetPath = "/v1/datasets/" + dataset;
+        this.dimension = dimension;
+    }
+
+    public Request beginImport(RowBatch rows) {
+        JsonNode body = toJson(new ImportRequest(dimension, rows.rowCount()));
+        return new Request(OperationType.BEGIN_IMPORT, "POST", datasetPath + "/imports", null, createKey(), body, null);
+    }
+
+    public Request uploadChunk(long importId, int chunkIndex, RowBatch rows) {
+        String path = "/v1/imports/" + importId + "/chunks/" + chunkIndex;
+        return new Request(OperationType.UPLOAD_CHUNK, "PUT", path, null, null, null, rows);
+    }
+
+    public Request commitImport(long importId, int chunkCount, RowBatch rows) {
+        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
+        return new Request(OperationType.COMMIT_IMPORT, "POST", path, null, null, null, rows);
+    }
+
+    public Request abortImport(long importId) {
+        return createWithoutBody(OperationType.ABORT_IMPORT, "DELETE", "/v1/imports/" + importId, null);
+    }
+
+    public Request generateRows(long seed, long rowCount) {
+        JsonNode body = toJson(new GenerateRequest(rowCount, RowBatch.DISTRIBUTION, seed, dimension, null));
+        RowBatch rows = new RowBatch(seed, 0, rowCount);
+        return new Request(OperationType.GENERATE, "POST", datasetPath + "/generate", null, createKey(), body, rows);
+    }
+
+    public Request getDataset() {
+        return createWithoutBody(OperationType.GET_DATASET, "GET", datasetPath, null);
+    }
+
+    public Request rollBackDataset(long version) {
+        String path = datasetPath + "/rollback?version=" + version;
+        return new Request(OperationType.ROLLBACK, "POST", path, version, createKey(), null, null);
+    }
+
+    public Request submitBuild(BuildRequest build) {
+        String path = datasetPath + "/builds";
+        return new Request(OperationType.SUBMIT_BUILD, "POST", path, null, createKey(), toJson(build), null);
+    }
+
+    public Request getBuild(long buildId) {
+        return createWithoutBody(OperationType.GET_BUILD, "GET", "/v1/builds/" + buildId, buildId);
+    }
+
+    public Request listBuilds() {
+        return createWithoutBody(OperationType.LIST_BUILDS, "GET", "/v1/builds", null);
+    }
+
+    public Request cancelBuild(long buildId) {
+        return createWithoutBody(OperationType.CANCEL_BUILD, "POST", "/v1/builds/" + buildId + "/cancel", buildId);
+    }
+
+    public Request runQuery(QueryRequest query) {
+        return new Request(OperationType.QUERY, "POST", datasetPath + "/query", null, null, toJson(query), null);
+    }
+
+    public Request verifyVersion(long version) {
+        return createWithoutBody(OperationType.VERIFY, "POST", datasetPath + "/verify?version=" + version, version);
+    }
+
+    private String createKey() {
+        return dataset + "-" + keyCount.incrementAndGet();
+    }
+
+    private static Request createWithoutBody(OperationType type, String method, String path, @Nullable Long target) {
+        return new Request(type, method, path, target, null, null, null);
+    }
+
+    private static JsonNode toJson(Object body) {
+        return Operation.MAPPER.valueToTree(body);
+    }
+}

@@ -1,0 +1,159 @@
+package org.gngtree.system.check;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.Answer;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.VerifyReport;
+import org.gngtree.core.search.FullScan;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.system.history.History;
+import org.gngtree.system.history.HistoryHeader;
+import org.gngtree.system.history.Operation;
+import org.gngtree.system.history.Request;
+import org.gngtree.system.history.RowBatch;
+import org.gngtree.system.workload.Requests;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A correct history of three appends, two builds and a rollback, which a test then falsifies. Operations are
+ * sequential. The answers come from the product's {@link FullScan}, so the checker's own scan is tested as well.
+ */
+final class SampleHistory {
+    static final int DIMENSION = 5;
+    static final int LEAF_SIZE = 16;
+    static final String ENDPOINT = "http://127.0.0.1:1";
+
+    private final Requests requests = new Requests("sample", DIMENSION);
+    private final List<Operation> operations = new ArrayList<>();
+    private final List<RowBatch> batches = new ArrayList<>();
+    private final List<BuildStatus> builds = new ArrayList<>();
+    private final List<DatasetStatus.Version> versions = new ArrayList<>();
+    private long callCount;
+
+    SampleHistory() throws IOException {
+        addAppend(requests.generateRows(1, 400));
+        addBuild();
+        addQueries();
+        addAppend(requests.commitImport(7, 1, new RowBatch(1, 400, 150)));
+        addAppend(requests.generateRows(1, 50));
+        addBuild();
+        addQueries();
+        DatasetStatus.Version first = versions.getFirst();
+        versions.add(new DatasetStatus.Version(3, first.buildId(), first.rowCount(), first.treeDigest()));
+        addCall("submitter", requests.rollBackDataset(1), 2, getDataset());
+        addQueries();
+        addCall(Operation.AUDITOR, requests.listBuilds(), 1, Map.of("builds", builds));
+        addCall(Operation.AUDITOR, requests.getDataset(), 1, getDataset());
+        VerifyReport report = new VerifyReport(true, 3, 400, 40, LEAF_SIZE, first.treeDigest(), List.of(), List.of());
+        addCall(Operation.AUDITOR, requests.verifyVersion(3), 1, report);
+    }
+
+    /** Stands in for the local build. */
+    static String computeDigest(DatasetRows rows, long seed, int leafSize) {
+        return rows.getRowCount() + "-" + seed + "-" + leafSize;
+    }
+
+    /** Returns the operations, whose replies are mutable. */
+    List<Operation> getOperations() {
+        return operations;
+    }
+
+    History toHistory() {
+        return new History(HistoryHeader.create("sample", DIMENSION), operations);
+    }
+
+    private void addAppend(Request request) {
+        batches.add(request.rows());
+        addCall("appender", request, 2, getDataset());
+    }
+
+    private void addBuild() {
+        long id = builds.size() + 1;
+        addCall("submitter", requests.submitBuild(new BuildRequest(id, null, LEAF_SIZE)), 2, createStatus(id, 0));
+        for (int step = 1; step <= 20; step++) {
+            addCall("poller-" + step % 2, requests.getBuild(id), 1, createStatus(id, step / 20.0));
+        }
+        BuildStatus build = createStatus(id, 1);
+        builds.add(build);
+        versions.add(new DatasetStatus.Version(id, id, build.rowCount(), build.treeDigest()));
+        for (int index = 0; index < 20; index++) {
+            addCall("poller-0", requests.getDataset(), 1, getDataset());
+        }
+    }
+
+    private void addQueries() throws IOException {
+        DatasetStatus.Version version = versions.getLast();
+        for (int index = 0; index < 15; index++) {
+            float[] row = new float[DIMENSION];
+            batches.getFirst().createGenerator(DIMENSION).generateRows(index, 1, row);
+            float[] upper = new float[DIMENSION];
+            Arrays.fill(upper, 2);
+            addQuery(QueryRequest.createKnn(row, 10), new Query.Knn(row, 10), version);
+            addQuery(
+                    QueryRequest.createRadius(row, 0.7).withMinVersion(version.version()),
+                    new Query.Radius(row, 0.7, -1, 1000),
+                    version);
+            addQuery(
+                    QueryRequest.createBox(row, upper).withVersion(version.version()),
+                    new Query.Box(row, upper, -1, 1000),
+                    version);
+        }
+    }
+
+    private void addQuery(QueryRequest request, Query query, DatasetStatus.Version version) throws IOException {
+        FullScan scan = new FullScan(query);
+        getRows().findPrefix(version.rowCount()).orElseThrow().readBlocks(100, scan::addRows);
+        Hits hits = scan.getHits();
+        Answer answer = new Answer(version.version(), hits.ids(), hits.squaredDistances(), 0);
+        addCall("query-0", requests.runQuery(request), 1, answer);
+    }
+
+    private BuildStatus createStatus(long id, double progress) {
+        boolean isCommitted = progress == 1;
+        return new BuildStatus(
+                id,
+                "sample",
+                id,
+                LEAF_SIZE,
+                getRows().getRowCount(),
+                isCommitted ? BuildState.COMMITTED : BuildState.RUNNING,
+                progress,
+                "phase",
+                null,
+                isCommitted ? id : null,
+                isCommitted ? computeDigest(getRows(), id, LEAF_SIZE) : null,
+                null,
+                null,
+                null,
+                null,
+                null);
+    }
+
+    private DatasetRows getRows() {
+        return new DatasetRows(DIMENSION, batches);
+    }
+
+    private DatasetStatus getDataset() {
+        List<DatasetStatus.Version> retained = versions.subList(Math.max(0, versions.size() - 2), versions.size());
+        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, retained);
+    }
+
+    private void addCall(String client, Request request, int attemptCount, Object reply) {
+        callCount++;
+        for (int attempt = 0; attempt < attemptCount; attempt++) {
+            long invokedMicros = 10L * operations.size();
+            JsonNode json = Operation.MAPPER.readTree(Operation.MAPPER.writeValueAsString(reply));
+            operations.add(new Operation(
+                    client, callCount, ENDPOINT, invokedMicros, invokedMicros + 5, request, 200, json, null));
+        }
+    }
+}
