@@ -118,9 +118,14 @@ only partitions indexes; it copies no rows and computes no boxes or hashes.
 | `LocalBuilder`, second and third build in a JVM, all threads' CPU time | | 815-1,195 | about 1.4x |
 | `LocalBuilder`, first build in a JVM, all threads' CPU time | | 1,627-2,134 | about 0.8x |
 
-**The target of 3x is met only by the compiled `SubtreeBuilder` on `real`, and missed by `local build`.** These runs need
-repeating on an idle machine. Profiles show two causes. JIT compilation took 38% of the CPU time of a whole first build of
-2M rows, shard writing included. And `LocalBuilder` copies every row from an input block to its subtree, which adds cache
+A second series, with another loop order in the cache line reads (no difference in six alternating runs), gave `SubtreeBuilder`
+2.3-4.1x on `real` and 2.1-3.1x on `skewed`. Alternating runs also put the final version at about 600 ns on `skewed` and the
+version before parameter tuning at about 490 ns; the cause of that difference was not found.
+
+**The target of 3x is not shown: the compiled `SubtreeBuilder` is near it, and `local build` misses it.** These runs need
+repeating on an idle machine. Profiles show two causes for `local build`.
+JIT compilation took 38% of the CPU time of a whole first build of 2M rows, shard writing included.
+And `LocalBuilder` copies every row from an input block to its subtree, which adds cache
 misses, page faults and garbage collection.
 
 None of these gave a gain above the noise, so none was kept: a pool of row blocks, prefetching in that copy, input blocks
