@@ -94,12 +94,14 @@ Ratis' server uses the wall clock only for text, and this package does not use i
 The scenario tests passed at once. Longer runs of the seeded fault test (six runs of 50 rounds) did not.
 
 - All six hung. The first version reset a connection only when a poll had failed, so a partition between two polls left a
-  follower behind forever. The same logs showed the conflict resolution above, and over 1,000 heartbeats a second to an
+  follower behind forever (seen in the four logs that were read). The same logs showed the conflict resolution above, and over 1,000 heartbeats a second to an
   unresponsive follower.
 - A member that was being added reported `isVoting` in the joint configuration. Stopping the leader at that moment left
   no quorum in the old configuration; 3 of 8 runs hit it.
 - One `close` hung. The source has a deadlock between closing the log and cache eviction, so eviction by segment count is
   now off. No thread dump confirmed this cause; the hang has not recurred.
+- Two passing runs logged a race on Ratis' configuration file, between a skipped snapshot installation and the thread
+  that applies the log. It could have closed the member, so such requests no longer carry the configuration.
 - One run reported a lost command, which all five disks held. The check cut the log at the largest id, but two clients
   had appended out of id order. It now appends a marker after it has copied the acknowledged ids.
 

@@ -2,6 +2,7 @@ package org.gngtree.cluster.raft;
 
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -21,6 +22,19 @@ final class LogReconciler {
                         .setNextIndex(log.getLastCommittedIndex() + 1)
                         .build()
                 : rejection;
+    }
+
+    /**
+     * Removes the leader's configuration from a chunk that completes no installation. Ratis would write it to the file
+     * that the thread applying the log writes too, and closes the member if that thread's rename fails.
+     */
+    static InstallSnapshotRequestProto omitUnneededConfiguration(RaftLog log, InstallSnapshotRequestProto request) {
+        boolean installing = request.getSnapshotChunk().getDone()
+                && log.getLastCommittedIndex()
+                        < request.getSnapshotChunk().getTermIndex().getIndex();
+        return installing
+                ? request
+                : request.toBuilder().clearLastRaftConfigurationLogEntryProto().build();
     }
 
     /**

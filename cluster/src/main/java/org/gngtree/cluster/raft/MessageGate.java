@@ -186,7 +186,8 @@ final class MessageGate {
             if (request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
                 LogReconciler.prepareInstallation(division, snapshot);
             }
-            InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
+            InstallSnapshotReplyProto reply = division.getRaftServer()
+                    .installSnapshot(LogReconciler.omitUnneededConfiguration(division.getRaftLog(), request));
             if (request.getSnapshotChunk().getDone() && reply.getResult() == RaftProtos.InstallSnapshotResult.SUCCESS) {
                 installedSnapshot = snapshot;
                 synchronizer.syncInstalledSnapshot();
