@@ -13,6 +13,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.LogEntry;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -105,12 +106,12 @@ public final class SimulatedCluster {
         return Objects.requireNonNull(nodesByName.get(name), name);
     }
 
-    /** Returns the replica count that the registered workers imply. */
+    /** Returns the replica count that the configured workers and the registered, non-draining ones imply. */
     public int getReplicaCount() {
-        long registeredCount = getCommittedCatalog().members().values().stream()
-                .filter(member -> member.descriptor().role() == NodeRole.WORKER)
+        long workerCount = getCommittedCatalog().members().values().stream()
+                .filter(Member::acceptsData)
                 .count();
-        return Math.clamp(Math.max(registeredCount, shape.workerCount()), 1, 3);
+        return Math.clamp(Math.max(workerCount, shape.workerCount()), 1, 3);
     }
 
     public void addListener(ClusterListener listener) {
