@@ -12,7 +12,7 @@ import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.local.LocalBuildResult;
 import org.gngtree.core.local.LocalBuilder;
-import org.gngtree.core.shard.LocalIndex;
+import org.gngtree.core.local.LocalIndex;
 import org.gngtree.formats.VectorFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -9,10 +9,10 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.local.LocalIndex;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.shard.LocalIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries of a file in this process, with the validation and the limits of a cluster. */

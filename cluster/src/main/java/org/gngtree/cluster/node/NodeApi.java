@@ -32,6 +32,7 @@ import org.gngtree.cluster.query.VersionLoader;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.cluster.verify.VersionVerifier;
+import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,6 @@ final class NodeApi implements ClusterApi {
     private static final Pattern DATASET_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
     private static final int MAX_KEY_LENGTH = 256;
     private static final int MAX_PARTITION_COUNT = 100_000;
-    private static final int MAX_LEAF_SIZE = 65_536;
     private static final int MAX_RETAINED_VERSION_COUNT = 1000;
 
     private final NodeContext node;
@@ -128,7 +128,7 @@ final class NodeApi implements ClusterApi {
     @Override
     public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
         int leafSize = Objects.requireNonNullElse(request.leafSize(), BuildRequest.DEFAULT_LEAF_SIZE);
-        Arguments.checkRange("leaf_size", leafSize, 1, MAX_LEAF_SIZE);
+        Arguments.checkRange("leaf_size", leafSize, 1, TreeParameters.MAX_LEAF_SIZE);
         if (request.partitions() != null) {
             Arguments.checkRange("partitions", request.partitions(), 1, MAX_PARTITION_COUNT);
         }

@@ -1,8 +1,8 @@
 package org.gngtree.core.filter;
 
 import java.nio.ByteBuffer;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.tree.Hyperbox;
 
 /**

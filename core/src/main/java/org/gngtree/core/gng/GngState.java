@@ -1,6 +1,7 @@
 package org.gngtree.core.gng;
 
 import java.nio.ByteBuffer;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.TrainingSchedule.Round;
 

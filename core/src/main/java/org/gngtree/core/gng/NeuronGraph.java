@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.kernel.CentreSet;
 
 /** The neurons of a growing neural gas and the ages of their edges. Mutable; a copy shares the centres, which are not. */

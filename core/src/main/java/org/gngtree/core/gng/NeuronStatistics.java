@@ -2,6 +2,7 @@ package org.gngtree.core.gng;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.gngtree.core.data.Buffers;
 import org.jspecify.annotations.Nullable;
 
 /**

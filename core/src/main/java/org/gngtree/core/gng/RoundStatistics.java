@@ -2,6 +2,7 @@ package org.gngtree.core.gng;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.gngtree.core.data.Buffers;
 
 /**
  * The statistics of some of the rows of one round's batch. Merging the statistics of disjoint sets of rows, in any order,

@@ -2,6 +2,7 @@ package org.gngtree.core.gng;
 
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.kernel.CentreSet;
 import org.gngtree.core.kernel.NearestCentreFinder;

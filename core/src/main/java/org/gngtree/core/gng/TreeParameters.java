@@ -7,10 +7,11 @@ package org.gngtree.core.gng;
  */
 public record TreeParameters(long seed, int leafSize) {
     public static final int DEFAULT_LEAF_SIZE = 1024;
+    public static final int MAX_LEAF_SIZE = 65_536;
 
     public TreeParameters {
-        if (leafSize < 1) {
-            throw new IllegalArgumentException("leaf size must be at least 1, got " + leafSize);
+        if (leafSize < 1 || leafSize > MAX_LEAF_SIZE) {
+            throw new IllegalArgumentException("leaf size must be 1 to " + MAX_LEAF_SIZE + ", got " + leafSize);
         }
     }
 

@@ -3,9 +3,9 @@ package org.gngtree.core.io;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
-import org.gngtree.core.gng.Buffers;
 
 /**
  * Reads the records of {@link BlockLayout} sections through a reusable buffer. {@link #loadRecords} issues one read, and

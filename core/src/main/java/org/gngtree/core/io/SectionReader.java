@@ -2,9 +2,9 @@ package org.gngtree.core.io;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.kernel.Hashes;
 
 /** Reads the sections of a file in the order in which {@link SectionWriter} wrote them. Not thread-safe. */

@@ -3,7 +3,7 @@ package org.gngtree.core.io;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.kernel.Hashes;
 
 /** Writes a file as a header followed by checksummed sections. {@link SectionReader} reads it. Not thread-safe. */

@@ -8,7 +8,6 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
-import org.gngtree.core.shard.LocalIndex;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;

@@ -3,7 +3,7 @@ package org.gngtree.core.search;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.jspecify.annotations.Nullable;
 
 /**

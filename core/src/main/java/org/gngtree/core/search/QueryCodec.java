@@ -2,7 +2,7 @@ package org.gngtree.core.search;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 
 /** The wire form of a {@link Query}: uint8 type, int32 dimension, then the record's components in order. */
 final class QueryCodec {

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.FileHeader;

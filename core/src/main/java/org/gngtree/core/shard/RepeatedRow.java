@@ -2,9 +2,9 @@ package org.gngtree.core.shard;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.LeafCodes;
-import org.gngtree.core.gng.Buffers;
 import org.jspecify.annotations.Nullable;
 
 /**

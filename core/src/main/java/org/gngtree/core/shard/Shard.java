@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.filter.LeafCodes;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.io.SectionReader;
 
 /**

@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.Region;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.tree.Hyperbox;
 import org.jspecify.annotations.Nullable;
 

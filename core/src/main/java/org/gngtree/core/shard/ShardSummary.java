@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.TreeHash;
 import org.jspecify.annotations.Nullable;

@@ -7,9 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.tree.UpperTree;
 
 /** Rereads a whole shard and checks it against the manifest, holding its nodes and the rows of one leaf in memory. */

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;

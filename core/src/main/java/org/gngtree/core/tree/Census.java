@@ -1,7 +1,7 @@
 package org.gngtree.core.tree;
 
 import java.nio.ByteBuffer;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.gng.NodeSpec;
 
 /** The row count and id range of each child of one {@link Level}, over some of the rows. Immutable outside this package. */

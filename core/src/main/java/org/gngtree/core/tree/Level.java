@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 

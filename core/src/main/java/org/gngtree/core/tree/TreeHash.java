@@ -2,8 +2,8 @@ package org.gngtree.core.tree;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.Buffers;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;

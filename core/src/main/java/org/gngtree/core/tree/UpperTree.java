@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gngtree.core.gng.Buffers;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;

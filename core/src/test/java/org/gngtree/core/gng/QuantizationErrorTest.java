@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.junit.jupiter.api.Test;
 

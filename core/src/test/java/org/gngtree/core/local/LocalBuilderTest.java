@@ -17,7 +17,6 @@ import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.shard.InputKind;
-import org.gngtree.core.shard.LocalIndex;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.core.shard.ShardVerifier;

@@ -1,10 +1,10 @@
-package org.gngtree.core.gng;
+package org.gngtree.core.data;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
 
-/** Little-endian buffers and bulk transfers that advance the position, for the encodings of training state and trees. */
+/** Little-endian buffers and bulk transfers that advance the position. */
 public final class Buffers {
     private Buffers() {}
 

@@ -1,4 +1,4 @@
-package org.gngtree.core.shard;
+package org.gngtree.core.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +13,9 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.search.IndependentScan;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.QueryGenerator;
+import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.shard.TestIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

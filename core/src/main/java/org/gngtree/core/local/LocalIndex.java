@@ -1,4 +1,4 @@
-package org.gngtree.core.shard;
+package org.gngtree.core.local;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,6 +19,9 @@ import org.gngtree.core.search.Query;
 import org.gngtree.core.search.ShardBound;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.search.ShardSearcher;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.ShardSummary;
 
 /** The directory of a single-process build: a manifest and its shards, open for search. Thread-safe. */
 public final class LocalIndex implements Closeable {
