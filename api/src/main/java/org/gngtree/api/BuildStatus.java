@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingReason why the build cannot proceed at present
  * @param networkBytes the bytes that the build sent between nodes, replication included
  * @param networkBytesByPurpose {@code networkBytes} divided into control, training, shuffle and replication
+ * @param phaseUsage the processor time, idle time and bytes of the workers in each phase
  */
 public record BuildStatus(
         long id,
@@ -28,4 +29,5 @@ public record BuildStatus(
         @Nullable Map<String, Double> phaseSeconds,
         @Nullable Long networkBytes,
         @Nullable Map<String, Long> networkBytesByPurpose,
+        @Nullable Map<String, BuildProfile.PhaseUsage> phaseUsage,
         @Nullable String error) {}

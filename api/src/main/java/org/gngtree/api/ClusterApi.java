@@ -46,6 +46,9 @@ public interface ClusterApi {
     /** {@code GET /v1/builds/{id}}: reads linearizably. */
     BuildStatus getBuild(long buildId);
 
+    /** {@code GET /v1/builds/{id}/profile}: what each node did during a running or recent build. */
+    BuildProfile getBuildProfile(long buildId);
+
     /** {@code GET /v1/builds}: returns {@code {"builds": [...]}} in submission order. */
     List<BuildStatus> listBuilds();
 

@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.benchmarks.load.OpenLoopRunner;
 import org.gngtree.benchmarks.report.BenchmarkReport;
@@ -52,6 +54,9 @@ final class RebuildCommand extends BenchmarkCommand {
     @Option(names = "--leaf-size", description = "Leaf size of the build.")
     private @Nullable Integer leafSize;
 
+    @Option(names = "--plan", paramLabel = "JSON", description = "Execution plan of the build, as in the HTTP API.")
+    private String planJson = "{}";
+
     @Option(names = "--verify", description = "Verify the new version after the load has stopped.")
     private boolean verify;
 
@@ -71,7 +76,13 @@ final class RebuildCommand extends BenchmarkCommand {
         }
         long startNanos = runner.getElapsedNanos();
         rebuild = new BuildTimer(api, Duration.ofSeconds(buildTimeoutSeconds), BenchmarkCommand::printProgress)
-                .timeBuild(datasetName, new BuildRequest(seed, partitionCount, leafSize));
+                .timeBuild(
+                        datasetName,
+                        new BuildRequest(
+                                seed,
+                                partitionCount,
+                                leafSize,
+                                ApiJson.MAPPER.readValue(planJson, ExecutionPlan.class)));
         long endNanos = runner.getElapsedNanos();
         // The two windows are adjacent, so that no query around the switch goes unreported.
         Window after = new Window(

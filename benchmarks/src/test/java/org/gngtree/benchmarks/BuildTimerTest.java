@@ -75,6 +75,6 @@ class BuildTimerTest {
     private static BuildStatus createStatus(BuildState state) {
         Long version = state == BuildState.COMMITTED ? 7L : null;
         return new BuildStatus(
-                3, "prints", 1, 1024, 10, state, 0, "scan", null, version, null, null, null, null, null, null);
+                3, "prints", 1, 1024, 10, state, 0, "scan", null, version, null, null, null, null, null, null, null);
     }
 }

@@ -27,6 +27,7 @@ final class BuildCommands {
     void submitBuild(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @Mixin TreeOptions tree,
+            @Mixin PlanOptions plan,
             @Option(
                             names = "--partitions",
                             paramLabel = "P",
@@ -43,7 +44,7 @@ final class BuildCommands {
             @Mixin ConnectionOptions connection)
             throws InterruptedException {
         try (GngTreeClient client = connection.createClient()) {
-            BuildRequest request = new BuildRequest(tree.seed, partitionCount, tree.leafSize);
+            BuildRequest request = new BuildRequest(tree.seed, partitionCount, tree.leafSize, plan.toPlan());
             printBuild(client, client.submitBuild(name, request, idempotencyKey), wait);
         }
     }

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
@@ -123,6 +124,11 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     @Override
     public BuildStatus getBuild(long buildId) {
         return fetchRecord(ApiCall.create("GET", "/v1/builds/" + buildId), BuildStatus.class);
+    }
+
+    @Override
+    public BuildProfile getBuildProfile(long buildId) {
+        return fetchRecord(ApiCall.create("GET", "/v1/builds/" + buildId + "/profile"), BuildProfile.class);
     }
 
     @Override

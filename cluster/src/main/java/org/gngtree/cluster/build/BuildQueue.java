@@ -68,7 +68,7 @@ public final class BuildQueue {
         }
         BuildJob job = new BuildJob(build.id(), leadership.getCatalog().revision(), false, node.getName());
         services.workspaces.useWorkspace(job, workspace -> {
-            ProgressReporter progress = new ProgressReporter(node, leadership, build);
+            ProgressReporter progress = new ProgressReporter(node, leadership, services.recorder, build);
             AtomicBoolean isRunning = new AtomicBoolean(true);
             progress.startReporting(isRunning::get);
             try {
@@ -125,7 +125,7 @@ public final class BuildQueue {
                 if (failure.isPresent()
                         && leadership.getCatalog().requireBuild(buildId).version() == null) {
                     leadership.commitCommand(new BuildCommands.FinishBuild(
-                            buildId, BuildState.FAILED, new Build.Outcome(null, null, failure.get())));
+                            buildId, BuildState.FAILED, Build.Outcome.createUncommitted(failure.get())));
                 } else {
                     node.tasks().sleep(RETRY_DELAY);
                 }

@@ -1,19 +1,21 @@
 package org.gngtree.cluster.build;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
@@ -21,6 +23,7 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.TaskDispatcher;
+import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.shard.Manifest;
@@ -41,7 +44,8 @@ final class BuildRun {
     private final Workspace workspace;
     private final BuildJob job;
     private final ProgressReporter progress;
-    private final SortedMap<Integer, ShardBuilder.Result> shards = new TreeMap<>();
+    private final FinishedShards finishedShards;
+    private final SortedMap<Integer, ShardBuilder.Result> shards;
     private @Nullable UpperTree upperTree;
     private long inputChecksum;
 
@@ -57,6 +61,8 @@ final class BuildRun {
         this.workspace = workspace;
         this.job = job;
         this.progress = progress;
+        this.finishedShards = new FinishedShards(node, services.replicator);
+        this.shards = finishedShards.getResults();
     }
 
     void advanceToCommit() {
@@ -66,26 +72,36 @@ final class BuildRun {
             workspace.getValues().publishPlan(tree, plan);
             if (shards.isEmpty() && plan.getShardCount() > 0) {
                 progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
+                List<String> pushTargets = isPushed() ? node.peers().listAvailableWorkers() : List.of();
                 services.reduceTree.reduceAll(
                         workspace,
                         job,
-                        new PartitionTask.SortByShard(tree.getLevels().size()));
+                        new PartitionTask.SortByShard(tree.getLevels().size(), pushTargets));
             }
             do {
                 buildMissingShards(tree, plan);
-            } while (!tryPublishVersion(tree));
+                finishedShards.awaitRestorations();
+            } while (shards.size() < plan.getShardCount() || !tryPublishVersion(tree));
         }
         progress.advanceTo(ProgressReporter.Phase.ACTIVATE, 0);
-        Map<String, Long> networkBytes =
-                services.versionLoader.activateRevision(leadership.getCatalog().revision(), job.buildId());
+        // The nodes discard their counters once the build is final, so they are read first.
+        CompletableFuture<BuildProfiler.Summary> pendingSummary =
+                node.tasks().forkTask(() -> services.profiler.summarizeBuild(job.buildId()));
+        services.versionLoader.activateRevision(leadership.getCatalog().revision());
+        BuildProfiler.Summary summary = Tasks.joinUnwrapped(pendingSummary);
         progress.commitProgress();
         double phaseSum = getBuild().progress().phaseSeconds().values().stream()
                 .mapToDouble(Double::doubleValue)
                 .sum();
         double wallSeconds =
                 (node.scheduler().getEpochMillis() - getBuild().specification().submitEpochMillis()) / 1e3;
-        Build.Outcome outcome = new Build.Outcome(Math.max(phaseSum, wallSeconds), networkBytes, null);
+        Build.Outcome outcome =
+                new Build.Outcome(Math.max(phaseSum, wallSeconds), summary.networkBytes(), summary.phaseUsage(), null);
         leadership.commitCommand(new BuildCommands.FinishBuild(job.buildId(), BuildState.COMMITTED, outcome));
+    }
+
+    private boolean isPushed() {
+        return workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH;
     }
 
     private Build getBuild() {
@@ -154,9 +170,12 @@ final class BuildRun {
 
     private void buildMissingShards(UpperTree tree, ShardPlan plan) {
         checkActive();
+        finishedShards.awaitRestorations();
+        // Each worker starts with its largest shards, which keeps the tail of the phase short.
         List<Integer> missingIndexes = IntStream.range(0, plan.getShardCount())
                 .filter(index -> !shards.containsKey(index))
                 .boxed()
+                .sorted(Comparator.comparingLong(plan::getRowCount).reversed())
                 .toList();
         if (missingIndexes.isEmpty()) {
             return;
@@ -166,13 +185,16 @@ final class BuildRun {
         reportProgress.run();
         TaskDispatcher<ShardBuilder.Result> dispatcher = new TaskDispatcher<>(
                 node,
-                /* allowsStealing= */ true,
+                /* allowsStealing= */ !isPushed(),
                 (worker, index) -> services.shardBuilder.requestShard(worker, job, tree, plan, index, null),
                 (index, result) -> {
                     shards.put(index, result);
                     reportProgress.run();
                 });
-        dispatcher.runTasks(missingIndexes, this::checkActive);
+        dispatcher.runTasks(missingIndexes, () -> {
+            checkActive();
+            finishedShards.replaceSilentReplicas();
+        });
     }
 
     /** Publishes the version if all its files load on enough replicas; otherwise replaces those that do not. */
@@ -191,8 +213,7 @@ final class BuildRun {
         }
         Blob manifestBlob = services.replicator.replicateLocalBlob(
                 services.store.storeBytes(BlobNames.getManifestName(job.buildId()), manifest.toBytes()));
-        List<Blob> shardBlobs =
-                shards.values().stream().map(ShardBuilder.Result::blob).toList();
+        List<Blob> shardBlobs = finishedShards.listBlobs();
         Map<String, Set<String>> confirmedNames = services.versionLoader.loadVersion(manifestBlob, shardBlobs);
         UnaryOperator<Blob> keepConfirmed = blob -> blob.withReplicas(blob.replicas().stream()
                 .filter(worker -> confirmedNames.getOrDefault(worker, Set.of()).contains(blob.name()))
@@ -205,7 +226,7 @@ final class BuildRun {
         if (!deficientShards.isEmpty()) {
             Set<String> failedNodes = new HashSet<>(node.getCatalog().members().keySet());
             failedNodes.removeAll(confirmedNames.keySet());
-            restoreReplicas(deficientShards, failedNodes);
+            deficientShards.forEach(blob -> finishedShards.startRestoration(blob, failedNodes));
             return false;
         }
         List<String> manifestHolders =
@@ -223,23 +244,5 @@ final class BuildRun {
         leadership.commitCommand(new BuildCommands.PublishVersion(
                 job.buildId(), manifest.getTreeDigest(), manifestBlob.withReplicas(manifestHolders), confirmedShards));
         return true;
-    }
-
-    /** Copies each shard from its remaining replicas. A shard that cannot be copied is forgotten and built again. */
-    private void restoreReplicas(List<Blob> deficientShards, Set<String> failedNodes) {
-        int concurrency = Math.max(1, node.peers().listAvailableWorkers().size());
-        List<Blob> restoredShards = node.tasks().mapParallel(deficientShards, concurrency, blob -> {
-            try {
-                return blob.replicas().isEmpty() ? blob : services.replicator.addReplicas(blob, failedNodes);
-            } catch (ApiException error) {
-                return blob.withReplicas(List.of());
-            }
-        });
-        for (Blob blob : restoredShards) {
-            shards.computeIfPresent(
-                    BlobNames.getShardIndex(blob.name()),
-                    (index, result) ->
-                            blob.replicas().isEmpty() ? null : new ShardBuilder.Result(blob, result.summary()));
-        }
     }
 }

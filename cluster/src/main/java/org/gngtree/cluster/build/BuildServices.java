@@ -2,6 +2,8 @@ package org.gngtree.cluster.build;
 
 import java.util.concurrent.Semaphore;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildProfiler;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.VersionLoader;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
@@ -20,6 +22,8 @@ public final class BuildServices {
     final ReduceTree reduceTree;
     final LevelTrainer levelTrainer;
     final ShardBuilder shardBuilder;
+    final BuildRecorder recorder;
+    final BuildProfiler profiler;
 
     public BuildServices(
             NodeContext node,
@@ -27,7 +31,11 @@ public final class BuildServices {
             BlobTransfer transfer,
             BlobReplicator replicator,
             ManifestCache manifests,
-            VersionLoader versionLoader) {
+            VersionLoader versionLoader,
+            BuildRecorder recorder,
+            BuildProfiler profiler) {
+        this.recorder = recorder;
+        this.profiler = profiler;
         this.node = node;
         this.store = store;
         this.transfer = transfer;
@@ -40,9 +48,9 @@ public final class BuildServices {
                 (workspace, request) -> workspace.getValues().readPiece(request));
         Semaphore memoryPermits = new Semaphore(node.getTaskSlotCount(), true);
         RowExchange rowExchange = new RowExchange(node, workspaces);
-        reduceTree = new ReduceTree(node, workspaces);
-        levelTrainer = new LevelTrainer(node, workspaces, reduceTree, rowExchange, memoryPermits);
-        shardBuilder = new ShardBuilder(node, workspaces, replicator, rowExchange, memoryPermits);
+        reduceTree = new ReduceTree(node, workspaces, recorder);
+        levelTrainer = new LevelTrainer(node, workspaces, reduceTree, rowExchange, memoryPermits, recorder);
+        shardBuilder = new ShardBuilder(node, workspaces, replicator, rowExchange, memoryPermits, recorder);
     }
 
     /** Frees the memory and the scratch files of builds that have ended. */

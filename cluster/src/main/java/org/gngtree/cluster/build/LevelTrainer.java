@@ -5,14 +5,16 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.TaskDispatcher;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -44,23 +46,28 @@ final class LevelTrainer {
             Workspaces workspaces,
             ReduceTree reduceTree,
             RowExchange rowExchange,
-            Semaphore memoryPermits) {
+            Semaphore memoryPermits,
+            BuildRecorder recorder) {
         this.node = node;
         this.reduceTree = reduceTree;
         this.rowExchange = rowExchange;
         this.memoryPermits = memoryPermits;
-        workspaces.registerHandler(TRAIN, this::trainLocally);
+        workspaces.registerHandler(
+                TRAIN,
+                (workspace, request) ->
+                        recorder.recordSpan(request.getOwnerId(), "Train", () -> trainLocally(workspace, request)));
     }
 
     /** Returns the splitters of the open nodes of {@code tree}, whose shared values must be published. */
     List<Splitter> trainLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
-        ClusterSettings.TrainingMode mode = node.settings().trainingMode();
+        ExecutionPlan.Training mode =
+                Objects.requireNonNullElse(workspace.getPlan().training(), ExecutionPlan.Training.AUTOMATIC);
         Map<Integer, Splitter> splitters = new TreeMap<>();
         List<Integer> exchangedLabels = new ArrayList<>();
         List<Integer> gatheredLabels = new ArrayList<>();
         for (int label : tree.getOpenLabels()) {
-            boolean exchangesStatistics = mode == ClusterSettings.TrainingMode.EXCHANGE_STATISTICS
-                    || (mode == ClusterSettings.TrainingMode.AUTOMATIC && label == 0)
+            boolean exchangesStatistics = mode == ExecutionPlan.Training.EXCHANGE_STATISTICS
+                    || (mode == ExecutionPlan.Training.AUTOMATIC && label == 0)
                     || tree.getSpec(label).splitById()
                     || estimateSampleBytes(tree, label) > node.settings().memoryBytes() / 16;
             (exchangesStatistics ? exchangedLabels : gatheredLabels).add(label);
@@ -157,7 +164,8 @@ final class LevelTrainer {
             List<RowBlock> samples = Arrays.stream(labels)
                     .mapToObj(label -> new RowBlock(workspace.getDimension(), 0))
                     .toList();
-            rowExchange.pullSamples(workspace, request.job(), request.levelCount(), labels, samples);
+            rowExchange.pullSamples(
+                    workspace, request.job(), request.levelCount(), labels, new RowSegments.Collector(labels, samples));
             List<Integer> indexes = IntStream.range(0, labels.length).boxed().toList();
             return node.tasks()
                     .mapParallel(indexes, node.scheduler().getCoreCount(), index -> {

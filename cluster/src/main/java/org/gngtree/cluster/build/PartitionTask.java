@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.RowBlock;
@@ -33,7 +34,7 @@ sealed interface PartitionTask<T> {
     void fetchValues(SharedValues values, BuildJob job);
 
     /** Returns the function that computes the result of a partition index. */
-    IntFunction<T> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job);
+    IntFunction<T> prepareTask(NodeContext node, Workspace workspace, BuildJob job);
 
     T mergeResults(T first, T second);
 
@@ -65,7 +66,7 @@ sealed interface PartitionTask<T> {
         public void fetchValues(SharedValues values, BuildJob job) {}
 
         @Override
-        public IntFunction<Long> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+        public IntFunction<Long> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
             return index -> {
                 PartitionState state = workspace.getPartitionState(index);
                 Partition partition = state.getPartition();
@@ -86,18 +87,19 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<List<RoundStatistics>> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+        public IntFunction<List<RoundStatistics>> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
             List<GngState> decoded = states.stream().map(GngState::fromBytes).toList();
             RowBlock noRows = new RowBlock(workspace.getDimension(), 0);
             return partitionIndex -> {
                 Map<Integer, RowBlock> sample =
                         workspace.getPartitionState(partitionIndex).getSample(job, levelCount);
-                return scheduler.runWork(
-                        Scheduler.WorkClass.BACKGROUND,
-                        () -> IntStream.range(0, labels.length)
-                                .mapToObj(index ->
-                                        decoded.get(index).accumulate(sample.getOrDefault(labels[index], noRows)))
-                                .toList());
+                return node.scheduler()
+                        .runWork(
+                                Scheduler.WorkClass.BACKGROUND,
+                                () -> IntStream.range(0, labels.length)
+                                        .mapToObj(index -> decoded.get(index)
+                                                .accumulate(sample.getOrDefault(labels[index], noRows)))
+                                        .toList());
             };
         }
 
@@ -131,14 +133,15 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<Census> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+        public IntFunction<Census> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
             Level level = workspace.getValues().getLevels(job, levelCount).getLast();
             return index -> {
                 PartitionState state = workspace.getPartitionState(index);
                 int[] labels = state.getLabels(job, levelCount);
-                return scheduler.runWork(
-                        Scheduler.WorkClass.BACKGROUND,
-                        () -> level.takeCensus(state.getPartition().getFirstId(), labels));
+                return node.scheduler()
+                        .runWork(
+                                Scheduler.WorkClass.BACKGROUND,
+                                () -> level.takeCensus(state.getPartition().getFirstId(), labels));
             };
         }
 
@@ -158,8 +161,8 @@ sealed interface PartitionTask<T> {
         }
     }
 
-    /** Writes the shuffle files and counts their rows. */
-    record SortByShard(int levelCount) implements Summing {
+    /** Sorts the rows by shard and counts them. They go to scratch files, or to {@code pushTargets} if there are any. */
+    record SortByShard(int levelCount, List<String> pushTargets) implements Summing {
         @Override
         public void fetchValues(SharedValues values, BuildJob job) {
             values.getLevels(job, levelCount);
@@ -167,9 +170,13 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<Long> prepareTask(Scheduler scheduler, Workspace workspace, BuildJob job) {
+        public IntFunction<Long> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
             return index -> {
-                workspace.getShuffleFile(job, levelCount, index);
+                if (pushTargets.isEmpty()) {
+                    workspace.getShuffleStore().getSortedPartition(job, levelCount, index);
+                } else {
+                    RowPush.pushPartition(node, workspace, job, levelCount, index, pushTargets);
+                }
                 return (long) workspace.getPartitionState(index).getPartition().rowCount();
             };
         }

@@ -10,6 +10,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the phase and the progress of the running build on the leader, and commits them twice per second. */
@@ -18,6 +19,7 @@ final class ProgressReporter {
 
     private final NodeContext node;
     private final Leadership leadership;
+    private final BuildRecorder recorder;
     private final long buildId;
     private final Map<String, Double> phaseSeconds;
     private Phase phase = Phase.SCAN;
@@ -25,7 +27,8 @@ final class ProgressReporter {
     private double fraction;
     private @Nullable String waitingReason;
 
-    ProgressReporter(NodeContext node, Leadership leadership, Build build) {
+    ProgressReporter(NodeContext node, Leadership leadership, BuildRecorder recorder, Build build) {
+        this.recorder = recorder;
         this.node = node;
         this.leadership = leadership;
         this.buildId = build.id();
@@ -55,6 +58,7 @@ final class ProgressReporter {
     synchronized void advanceTo(Phase newPhase, double phaseFraction) {
         accountTime();
         phase = newPhase;
+        recorder.recordPhase(buildId, phase.getName());
         double newFraction = newPhase.start + phaseFraction * (newPhase.end - newPhase.start);
         if (newFraction > fraction) {
             fraction = newFraction;
@@ -75,6 +79,7 @@ final class ProgressReporter {
         long nanoTime = node.scheduler().getNanoTime();
         phaseSeconds.merge(phase.getName(), (nanoTime - phaseStartNanoTime) / 1e9, Double::sum);
         phaseStartNanoTime = nanoTime;
+        recorder.recordPhase(buildId, phase.getName());
     }
 
     /** The phases of a build, each with its range of the progress scale. */

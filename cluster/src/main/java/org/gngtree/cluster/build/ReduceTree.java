@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -26,8 +27,10 @@ final class ReduceTree {
     private static final int AGGREGATOR_CANDIDATE_COUNT = 2;
 
     private final NodeContext node;
+    private final BuildRecorder recorder;
 
-    ReduceTree(NodeContext node, Workspaces workspaces) {
+    ReduceTree(NodeContext node, Workspaces workspaces, BuildRecorder recorder) {
+        this.recorder = recorder;
         this.node = node;
         workspaces.registerHandler(REDUCE, (workspace, request) -> handleRequest(workspace, request, request.task()));
     }
@@ -43,13 +46,16 @@ final class ReduceTree {
             BuildJob job = request.job().forwardFrom(node.getName());
             return task.encodeResult(reduceRemotely(workspace, job, task, request.partitions(), request.height()));
         }
-        IntFunction<T> function = task.prepareTask(node.scheduler(), workspace, request.job());
+        IntFunction<T> function = task.prepareTask(node, workspace, request.job());
         Total<T> total = new Total<>(task);
-        node.tasks()
-                .mapParallel(
-                        request.partitions(),
-                        node.scheduler().getCoreCount() + 1,
-                        index -> total.addResult(function.apply(index)));
+        recorder.recordSpan(
+                request.getOwnerId(),
+                task.getClass().getSimpleName(),
+                () -> node.tasks()
+                        .mapParallel(
+                                request.partitions(),
+                                node.scheduler().getCoreCount() + 1,
+                                index -> total.addResult(function.apply(index))));
         return task.encodeResult(total.getResult());
     }
 
@@ -74,11 +80,12 @@ final class ReduceTree {
         Consumer<byte[]> sink = reply -> total.addResult(task.decodeResult(reply));
         if (childHeight == 0) {
             new Scatter<>(node.scheduler(), HedgePolicy.BUILD, workspace::orderReplicas, call)
+                    .reportStragglersTo(node.catalogClient()::reportStraggler)
                     .streamReplies(partitions, sink);
         } else {
             Scatter<List<String>, byte[]> scatter = new Scatter<>(
                     node.scheduler(),
-                    HedgePolicy.BUILD,
+                    HedgePolicy.FORWARDED_BUILD,
                     this::listAggregators,
                     (worker, groups) -> call.apply(
                             worker,

@@ -3,18 +3,23 @@ package org.gngtree.cluster.build;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.core.data.RowBlock;
 
 /**
@@ -34,75 +39,128 @@ final class RowExchange {
 
     RowExchange(NodeContext node, Workspaces workspaces) {
         this.node = node;
-        workspaces.registerHandler(PULL_SAMPLE, this::serveSample);
-        workspaces.registerHandler(PULL_SHARD, this::serveShard);
-    }
-
-    /** Appends the sample of each of the ascending open {@code labels} to its element of {@code blocks}. */
-    void pullSamples(Workspace workspace, BuildJob job, int levelCount, int[] labels, List<RowBlock> blocks) {
-        BuildJob forwarded = job.forwardFrom(node.getName());
-        pullRows(
-                workspace,
+        workspaces.registerHandler(
                 PULL_SAMPLE,
-                partitions -> new PullRequest(forwarded, levelCount, partitions, labels),
-                labels,
-                blocks);
+                (workspace, request) -> request.relayed()
+                        ? relayRows(workspace, PULL_SAMPLE, request)
+                        : serveSample(workspace, request));
+        workspaces.registerHandler(
+                PULL_SHARD,
+                (workspace, request) ->
+                        request.relayed() ? relayRows(workspace, PULL_SHARD, request) : serveShard(workspace, request));
+        RowPush.registerHandler(workspaces);
     }
 
-    /** Appends the rows of each of the ascending {@code labels} of a shard to its element of {@code blocks}. */
-    void pullShard(
-            Workspace workspace, BuildJob job, int levelCount, int shardIndex, int[] labels, List<RowBlock> blocks) {
-        BuildJob forwarded = job.forwardFrom(node.getName());
-        int[] keys = {shardIndex};
-        pullRows(
-                workspace,
-                PULL_SHARD,
-                partitions -> new PullRequest(forwarded, levelCount, partitions, keys),
-                labels,
-                blocks);
+    /** Adds the sample of each of the open {@code labels} to {@code collector}. */
+    void pullSamples(Workspace workspace, BuildJob job, int levelCount, int[] labels, RowSegments.Collector collector) {
+        PullRequest request =
+                new PullRequest(job, levelCount, workspace.listPartitionIndexes(), labels, isTwoHop(workspace));
+        pullRows(workspace, PULL_SAMPLE, request, collector::addSegments);
+    }
+
+    /** Adds the rows of a shard to {@code collector}. */
+    void pullShard(Workspace workspace, BuildJob job, int levelCount, int shardIndex, RowSegments.Collector collector) {
+        List<Integer> partitions = workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH
+                ? RowPush.readInbox(node, workspace, shardIndex, collector)
+                : workspace.listPartitionIndexes();
+        PullRequest request = new PullRequest(job, levelCount, partitions, new int[] {shardIndex}, isTwoHop(workspace));
+        pullRows(workspace, PULL_SHARD, request, collector::addSegments);
+    }
+
+    private static boolean isTwoHop(Workspace workspace) {
+        return workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.TWO_HOP;
     }
 
     private void pullRows(
             Workspace workspace,
             RpcMethod<PullRequest, ByteBuffer> method,
-            Function<List<Integer>, PullRequest> requestFunction,
-            int[] labels,
-            List<RowBlock> blocks) {
-        Scatter<Integer, List<ByteBuffer>> scatter =
-                new Scatter<>(node.scheduler(), HedgePolicy.BUILD, workspace::orderReplicas, (worker, partitions) -> {
+            PullRequest request,
+            Consumer<ByteBuffer> sink) {
+        BuildJob job = request.job().forwardFrom(node.getName());
+        Scatter<Integer, List<ByteBuffer>> scatter = new Scatter<>(
+                node.scheduler(),
+                request.relayed() ? HedgePolicy.FORWARDED_BUILD : HedgePolicy.BUILD,
+                request.relayed() ? createRelayFunction(workspace) : workspace::orderReplicas,
+                (worker, partitions) -> {
                     List<ByteBuffer> replies = new ArrayList<>();
-                    for (int servedCount = 0;
-                            servedCount < partitions.size();
-                            servedCount += replies.getLast().getInt()) {
-                        PullRequest request = requestFunction.apply(partitions.subList(servedCount, partitions.size()));
-                        replies.add(node.peers().callNode(worker, method, request));
+                    for (int count = 0;
+                            count < partitions.size();
+                            count += replies.getLast().getInt()) {
+                        List<Integer> remaining = partitions.subList(count, partitions.size());
+                        replies.add(node.peers()
+                                .callNode(
+                                        worker,
+                                        method,
+                                        new PullRequest(
+                                                job,
+                                                request.levelCount(),
+                                                remaining,
+                                                request.keys(),
+                                                request.relayed())));
                     }
                     return replies;
                 });
-        RowBlock scratch = new RowBlock(workspace.getDimension(), 0);
-        scatter.streamReplies(
-                workspace.listPartitionIndexes(),
-                replies -> replies.forEach(reply -> RowSegments.distributeRows(reply, labels, blocks, scratch)));
+        scatter.reportStragglersTo(node.catalogClient()::reportStraggler)
+                .streamReplies(request.partitions(), replies -> replies.forEach(sink));
+    }
+
+    /** The relay of a partition shares a grid row with its source and a column with this worker, the last resort. */
+    private Function<Integer, List<String>> createRelayFunction(Workspace workspace) {
+        List<String> workers = node.getCatalog().members().values().stream()
+                .filter(Member::acceptsData)
+                .map(member -> member.descriptor().name())
+                .toList();
+        int side = (int) Math.ceil(Math.sqrt(workers.size() + 0.0));
+        int column = Math.max(0, workers.indexOf(node.getName())) % Math.max(1, side);
+        return partitionIndex -> Stream.concat(
+                        workspace.orderReplicas(partitionIndex).stream()
+                                .limit(1)
+                                .map(source -> Collections.binarySearch(workers, source))
+                                .filter(sourceIndex -> sourceIndex >= 0)
+                                .map(sourceIndex ->
+                                        workers.get(Math.min(workers.size() - 1, sourceIndex / side * side + column)))
+                                .filter(relay -> !node.peers().isSuspected(relay)),
+                        Stream.of(node.getName()))
+                .toList();
+    }
+
+    private ByteBuffer relayRows(Workspace workspace, RpcMethod<PullRequest, ByteBuffer> method, PullRequest request) {
+        SharedValues values = workspace.getValues();
+        values.getLevels(request.job(), request.levelCount());
+        if (method.equals(PULL_SAMPLE)) {
+            values.getOpenNodes(request.job(), request.levelCount());
+        } else {
+            values.getShardMap(request.job());
+        }
+        List<ByteBuffer> parts = new ArrayList<>();
+        pullRows(
+                workspace,
+                method,
+                new PullRequest(request.job(), request.levelCount(), request.partitions(), request.keys(), false),
+                parts::add);
+        long size =
+                Integer.BYTES + parts.stream().mapToLong(ByteBuffer::remaining).sum();
+        if (size >= Transport.MAX_MESSAGE_BYTES) {
+            // The caller retries a refused set of partitions in halves.
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the " + size + " relayed bytes exceed one message");
+        }
+        ByteBuffer reply =
+                Codec.allocateBulk((int) size).putInt(request.partitions().size());
+        parts.forEach(reply::put);
+        return reply;
     }
 
     private ByteBuffer serveSample(Workspace workspace, PullRequest request) {
         List<Map<Integer, RowBlock>> samples = new ArrayList<>();
         int size = Integer.BYTES;
-        for (List<Integer> batch : splitByCoreCount(request.partitions())) {
-            if (size >= node.settings().transferBytes() && !samples.isEmpty()) {
-                break;
-            }
-            for (Map<Integer, RowBlock> sample : mapPartitions(
-                    batch,
-                    index -> workspace.getPartitionState(index).getSample(request.job(), request.levelCount()))) {
-                if (size < node.settings().transferBytes() || samples.isEmpty()) {
-                    samples.add(sample);
-                    size += Arrays.stream(request.keys())
-                            .mapToObj(sample::get)
-                            .filter(Objects::nonNull)
-                            .mapToInt(RowSegments::getSize)
-                            .sum();
-                }
+        while (hasSpaceForMore(request, samples.size(), size)) {
+            Map<Integer, RowBlock> sample = workspace
+                    .getPartitionState(request.partitions().get(samples.size()))
+                    .getSample(request.job(), request.levelCount());
+            samples.add(sample);
+            for (int label : request.keys()) {
+                RowBlock rows = sample.get(label);
+                size += rows == null ? 0 : RowSegments.getSize(rows);
             }
         }
         ByteBuffer reply = Codec.allocateBulk(size).putInt(samples.size());
@@ -118,23 +176,23 @@ final class RowExchange {
     }
 
     private ByteBuffer serveShard(Workspace workspace, PullRequest request) {
-        int shardIndex = request.keys()[0];
-        List<ShuffleFile> files = new ArrayList<>();
+        ShuffleStore store = workspace.getShuffleStore();
+        List<SegmentFile.Location> locations = new ArrayList<>();
         int size = Integer.BYTES;
-        while (files.size() < request.partitions().size()
-                && (files.isEmpty() || size < node.settings().transferBytes())) {
-            files.add(workspace.getShuffleFile(
-                    request.job(), request.levelCount(), request.partitions().get(files.size())));
-            size += files.getLast().getSegmentSize(shardIndex);
+        while (hasSpaceForMore(request, locations.size(), size)) {
+            int partitionIndex = request.partitions().get(locations.size());
+            locations.add(store.getSortedPartition(request.job(), request.levelCount(), partitionIndex)
+                    .get(request.keys()[0]));
+            size += locations.getLast().length();
         }
         int replySize = size;
         return node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
-            ByteBuffer reply = Codec.allocateBulk(replySize).putInt(files.size());
-            for (int index = 0; index < files.size(); index++) {
+            ByteBuffer reply = Codec.allocateBulk(replySize).putInt(locations.size());
+            for (int index = 0; index < locations.size(); index++) {
                 try {
-                    files.get(index).readSegment(shardIndex, reply);
+                    locations.get(index).readInto(reply);
                 } catch (IOException error) {
-                    workspace.discardShuffleFile(request.partitions().get(index));
+                    store.discardSortedPartition(request.partitions().get(index));
                     throw error;
                 }
             }
@@ -142,19 +200,17 @@ final class RowExchange {
         });
     }
 
-    private List<List<Integer>> splitByCoreCount(List<Integer> partitions) {
-        return partitions.stream()
-                .gather(Gatherers.windowFixed(node.scheduler().getCoreCount()))
-                .toList();
+    private boolean hasSpaceForMore(PullRequest request, int servedCount, int size) {
+        return servedCount < request.partitions().size()
+                && (servedCount == 0 || size < node.settings().transferBytes());
     }
 
-    private <T> List<T> mapPartitions(List<Integer> partitions, Function<Integer, T> function) {
-        return partitions.size() == 1
-                ? List.of(function.apply(partitions.getFirst()))
-                : node.tasks().mapParallel(partitions, partitions.size(), function);
-    }
-
-    /** {@code keys} holds the labels of a sample request, or the index of a shard. */
-    private record PullRequest(BuildJob job, int levelCount, List<Integer> partitions, int[] keys)
+    /**
+     * A request for rows.
+     *
+     * @param keys the labels of a sample request, or the index of a shard
+     * @param relayed whether the receiver pulls the rows from their sources instead of serving its own
+     */
+    private record PullRequest(BuildJob job, int levelCount, List<Integer> partitions, int[] keys, boolean relayed)
             implements BuildJob.Request {}
 }

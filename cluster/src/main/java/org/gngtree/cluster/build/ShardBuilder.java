@@ -3,10 +3,13 @@ package org.gngtree.cluster.build;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -32,13 +35,16 @@ final class ShardBuilder {
     private final BlobReplicator replicator;
     private final RowExchange rowExchange;
     private final Semaphore memoryPermits;
+    private final BuildRecorder recorder;
 
     ShardBuilder(
             NodeContext node,
             Workspaces workspaces,
             BlobReplicator replicator,
             RowExchange rowExchange,
-            Semaphore memoryPermits) {
+            Semaphore memoryPermits,
+            BuildRecorder recorder) {
+        this.recorder = recorder;
         this.node = node;
         this.replicator = replicator;
         this.rowExchange = rowExchange;
@@ -49,17 +55,17 @@ final class ShardBuilder {
     /**
      * Has {@code worker} build a shard of the published {@code plan}.
      *
-     * @param lostBlob the file that a repair must reproduce on that worker alone; null for a new, replicated shard
+     * @param expectedBlob the file to reproduce on that worker alone; null for a new, replicated shard
      */
     Result requestShard(
-            String worker, BuildJob job, UpperTree tree, ShardPlan plan, int shardIndex, @Nullable Blob lostBlob) {
+            String worker, BuildJob job, UpperTree tree, ShardPlan plan, int shardIndex, @Nullable Blob expectedBlob) {
         int[] labels = plan.getLabels(shardIndex);
         List<NodeSpec> specs = Arrays.stream(labels).mapToObj(tree::getSpec).toList();
         return node.peers()
                 .callNode(
                         worker,
                         BUILD_SHARD,
-                        new Request(job, tree.getLevels().size(), shardIndex, labels, specs, lostBlob));
+                        new Request(job, tree.getLevels().size(), shardIndex, labels, specs, expectedBlob));
     }
 
     private Result handleRequest(Workspace workspace, Request request) {
@@ -69,9 +75,32 @@ final class ShardBuilder {
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
         Result result = results.getValue(
                 request.shardIndex(), () -> Tasks.runWithPermit(memoryPermits, () -> buildShard(workspace, request)));
-        return request.lostBlob() != null
-                ? result
-                : new Result(replicator.replicateLocalBlob(result.blob()), result.summary());
+        if (request.expectedBlob() != null) {
+            return result;
+        }
+        Blob replicated = recordStep(
+                request,
+                "Replicate",
+                () -> workspace.getPlan().replication() == ExecutionPlan.Replication.BUILD_ON_EACH
+                        ? replicator.replicateLocalBlob(
+                                result.blob(),
+                                (target, blob) -> node.peers()
+                                        .callNode(
+                                                target,
+                                                BUILD_SHARD,
+                                                new Request(
+                                                        request.job().forwardFrom(node.getName()),
+                                                        request.levelCount(),
+                                                        request.shardIndex(),
+                                                        request.labels(),
+                                                        request.specs(),
+                                                        blob)))
+                        : replicator.replicateLocalBlob(result.blob()));
+        return new Result(replicated, result.summary());
+    }
+
+    private <T> T recordStep(Request request, String step, Supplier<T> work) {
+        return recorder.recordSpan(request.getOwnerId(), step + " shard " + request.shardIndex(), work);
     }
 
     private Result buildShard(Workspace workspace, Request request) {
@@ -84,13 +113,16 @@ final class ShardBuilder {
                 .getStore()
                 .createTemporaryFile(BuildSizing.estimateShardBytes(rowCount, workspace.getDimension()))) {
             List<Subtree> subtrees = buildSubtrees(workspace, request);
-            ShardSummary summary = file.writeContents(
-                    Scheduler.WorkClass.BACKGROUND, output -> ShardWriter.write(output, name, subtrees));
-            Blob lostBlob = request.lostBlob();
-            if (lostBlob != null && !file.matchesBlob(lostBlob)) {
-                throw new IllegalStateException("the rebuilt shard " + name + " differs from the lost one");
+            ShardSummary summary = recordStep(
+                    request,
+                    "Write",
+                    () -> file.writeContents(
+                            Scheduler.WorkClass.BACKGROUND, output -> ShardWriter.write(output, name, subtrees)));
+            Blob expectedBlob = request.expectedBlob();
+            if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
+                throw new IllegalStateException("the rebuilt shard " + name + " differs from the original");
             }
-            return new Result(file.commitAs(name), summary.toBytes());
+            return new Result(recordStep(request, "Sync", () -> file.commitAs(name)), summary.toBytes());
         }
     }
 
@@ -104,27 +136,33 @@ final class ShardBuilder {
             int rowCount = Math.toIntExact(request.specs().get(index).rowCount());
             blocks[blockIndexes[index]] = new RowBlock(workspace.getDimension(), rowCount);
         }
-        rowExchange.pullShard(
-                workspace,
-                request.job(),
-                request.levelCount(),
-                request.shardIndex(),
-                sortedLabels,
-                Arrays.asList(blocks));
-        RowBlock released = new RowBlock(workspace.getDimension(), 0);
-        List<Integer> indexes = IntStream.range(0, blocks.length).boxed().toList();
-        return node.tasks().mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
-            NodeSpec spec = request.specs().get(index);
-            RowBlock rows = blocks[blockIndexes[index]];
-            blocks[blockIndexes[index]] = released;
-            if (rows.getRowCount() != spec.rowCount()) {
-                throw new IllegalStateException("the shuffle delivered " + rows.getRowCount() + " rows for " + spec);
-            }
-            return node.scheduler()
-                    .runWork(
-                            Scheduler.WorkClass.BACKGROUND,
-                            () -> SubtreeBuilder.build(workspace.getParameters(), spec, rows));
+        recordStep(request, "Pull", () -> {
+            rowExchange.pullShard(
+                    workspace,
+                    request.job(),
+                    request.levelCount(),
+                    request.shardIndex(),
+                    new RowSegments.Collector(sortedLabels, Arrays.asList(blocks)));
+            return true;
         });
+
+        List<Integer> indexes = IntStream.range(0, blocks.length).boxed().toList();
+        return recordStep(
+                request,
+                "Build",
+                () -> node.tasks().mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
+                    NodeSpec spec = request.specs().get(index);
+                    RowBlock rows = blocks[blockIndexes[index]];
+
+                    if (rows.getRowCount() != spec.rowCount()) {
+                        throw new IllegalStateException(
+                                "the shuffle delivered " + rows.getRowCount() + " rows for " + spec);
+                    }
+                    return node.scheduler()
+                            .runWork(
+                                    Scheduler.WorkClass.BACKGROUND,
+                                    () -> SubtreeBuilder.build(workspace.getParameters(), spec, rows));
+                }));
     }
 
     /** A stored shard and its encoded {@link ShardSummary}. */
@@ -136,5 +174,6 @@ final class ShardBuilder {
             int shardIndex,
             int[] labels,
             List<NodeSpec> specs,
-            @Nullable Blob lostBlob) implements BuildJob.Request {}
+            @Nullable Blob expectedBlob)
+            implements BuildJob.Request {}
 }

@@ -5,14 +5,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.TreeParameters;
@@ -28,10 +26,10 @@ final class Workspace {
     private final SharedValues values;
     private final Map<Integer, PartitionState> partitionStates = new ConcurrentHashMap<>();
     private final Memoizer<Integer, @Nullable SampleSelector[]> selectorsByLevel = new Memoizer<>();
-    private final Memoizer<Integer, ShuffleFile> shuffleFiles = new Memoizer<>();
-    private final List<ShuffleFile> createdFiles = new CopyOnWriteArrayList<>();
+
     private final Memoizer<Integer, ShardBuilder.Result> shardResults = new Memoizer<>();
-    private final Semaphore sortPermits;
+    private final ExecutionPlan plan;
+    private final ShuffleStore shuffleStore;
     private long cacheBytes;
 
     Workspace(NodeContext node, BlobStore store, Catalog catalog, long buildId) {
@@ -42,7 +40,8 @@ final class Workspace {
         this.dimension = catalog.requireDataset(specification.dataset()).dimension();
         this.partitions = Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount());
         this.values = new SharedValues(node);
-        this.sortPermits = new Semaphore(node.getTaskSlotCount(), true);
+        this.plan = specification.plan();
+        this.shuffleStore = new ShuffleStore(this, node.getTaskSlotCount());
     }
 
     BlobStore getStore() {
@@ -98,22 +97,12 @@ final class Workspace {
         });
     }
 
-    ShuffleFile getShuffleFile(BuildJob job, int levelCount, int partitionIndex) {
-        return shuffleFiles.getValue(partitionIndex, () -> {
-            PartitionState state = getPartitionState(partitionIndex);
-            SharedValues.ShardMap shardMap = values.getShardMap(job);
-            int[] labels = state.getLabels(job, levelCount);
-            ShuffleFile file =
-                    Tasks.runWithPermit(sortPermits, () -> ShuffleFile.create(this, state, labels, shardMap));
-            createdFiles.add(file);
-            state.clearCaches();
-            return file;
-        });
+    ExecutionPlan getPlan() {
+        return plan;
     }
 
-    /** Makes the next request recreate the shuffle file of a partition. */
-    void discardShuffleFile(int partitionIndex) {
-        shuffleFiles.removeKeys(index -> index == partitionIndex);
+    ShuffleStore getShuffleStore() {
+        return shuffleStore;
     }
 
     /** Adds {@code byteCount}, which may be negative, to the cached bytes unless that exceeds the budget. */
@@ -121,9 +110,5 @@ final class Workspace {
         boolean fits = cacheBytes + byteCount <= node.settings().memoryBytes() / 4;
         cacheBytes += fits ? byteCount : 0;
         return fits;
-    }
-
-    void deleteScratchFiles() {
-        createdFiles.forEach(file -> Tasks.tryAction("Deleting a shuffle file", file::close));
     }
 }

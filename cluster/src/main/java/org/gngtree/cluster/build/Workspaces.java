@@ -63,7 +63,7 @@ final class Workspaces {
                     .removeIf(entry ->
                             isExpired(entry.getKey(), entry.getValue()) && discarded.add(entry.getValue().workspace));
         }
-        discarded.forEach(Workspace::deleteScratchFiles);
+        discarded.forEach(workspace -> workspace.getShuffleStore().deleteFiles());
     }
 
     private boolean isExpired(long buildId, Entry entry) {

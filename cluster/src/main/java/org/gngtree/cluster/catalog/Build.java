@@ -2,8 +2,10 @@ package org.gngtree.cluster.catalog;
 
 import java.util.Locale;
 import java.util.Map;
+import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ExecutionPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,7 @@ public record Build(
                         ? null
                         : bytes.values().stream().mapToLong(Long::longValue).sum(),
                 bytes,
+                outcome == null ? null : outcome.phaseUsage(),
                 outcome == null ? null : outcome.error());
     }
 
@@ -83,6 +86,7 @@ public record Build(
             long seed,
             int leafSize,
             int partitionCount,
+            ExecutionPlan plan,
             int chunkCount,
             long rowCount,
             long submitEpochMillis) {}
@@ -98,5 +102,11 @@ public record Build(
     public record Outcome(
             @Nullable Double elapsedSeconds,
             @Nullable Map<String, Long> networkBytes,
-            @Nullable String error) {}
+            @Nullable Map<String, BuildProfile.PhaseUsage> phaseUsage,
+            @Nullable String error) {
+        /** Returns the outcome of a build that did not commit. */
+        public static Outcome createUncommitted(@Nullable String error) {
+            return new Outcome(null, null, null, error);
+        }
+    }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 
 /** The commands that move a build through its life cycle. */
 public final class BuildCommands {
@@ -25,7 +26,13 @@ public final class BuildCommands {
 
     /** Queues a build of the dataset's present rows and returns its id. */
     public record SubmitBuild(
-            String key, String dataset, long seed, int leafSize, int partitionCount, long submitEpochMillis)
+            String key,
+            String dataset,
+            long seed,
+            int leafSize,
+            int partitionCount,
+            ExecutionPlan plan,
+            long submitEpochMillis)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
@@ -38,6 +45,7 @@ public final class BuildCommands {
                         seed,
                         leafSize,
                         partitionCount,
+                        plan,
                         input.chunks().size(),
                         input.rowCount(),
                         submitEpochMillis);

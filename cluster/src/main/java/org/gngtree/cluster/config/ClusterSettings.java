@@ -14,7 +14,6 @@ import org.gngtree.api.ImportSession;
  * @param maxSubtreeBytes the largest subtree that one worker builds, and the target size of a shard
  * @param transferBytes the target size of one bulk message
  * @param reduceFanOut the number of children per node of a reduce tree
- * @param trainingMode where the upper tree nodes train
  * @param repairDelay how long a worker is silent before its replicas are recreated elsewhere
  * @param scrubInterval the pause between two checks of all local files
  */
@@ -26,7 +25,7 @@ public record ClusterSettings(
         long maxSubtreeBytes,
         int transferBytes,
         int reduceFanOut,
-        TrainingMode trainingMode,
+
         Duration repairDelay,
         Duration scrubInterval) {
 
@@ -41,7 +40,6 @@ public record ClusterSettings(
                 Math.min(128L << 20, memoryBytes / 16),
                 2 << 20,
                 8,
-                TrainingMode.AUTOMATIC,
                 Duration.ofMinutes(5),
                 Duration.ofHours(6));
     }
@@ -56,18 +54,7 @@ public record ClusterSettings(
                 maxSubtreeBytes,
                 transferBytes,
                 reduceFanOut,
-                trainingMode,
                 newRepairDelay,
                 newScrubInterval);
-    }
-
-    /** The execution plans for training. All of them produce the same tree. */
-    public enum TrainingMode {
-        /** The root exchanges statistics, and the other tree nodes gather their samples. */
-        AUTOMATIC,
-        /** Every partition accumulates in place, and a reduce tree merges the statistics of each round. */
-        EXCHANGE_STATISTICS,
-        /** One worker per tree node fetches the sample of all rounds and trains alone. */
-        GATHER_SAMPLE
     }
 }

@@ -3,6 +3,8 @@ package org.gngtree.cluster.membership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -40,6 +42,8 @@ public final class CatalogClient {
     private volatile Catalog catalog = Catalog.EMPTY;
     private volatile boolean isSynchronized;
     private volatile Set<String> silentNodes = Set.of();
+    private volatile Set<String> slowNodes = Set.of();
+    private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
     private volatile String preferredAddress;
 
     public CatalogClient(List<String> coordinatorAddresses, Scheduler scheduler, Rpc rpc) {
@@ -65,6 +69,16 @@ public final class CatalogClient {
         return silentNodes.contains(node);
     }
 
+    /** Returns whether the leader last reported {@code node} as slow. All nodes then avoid it, and agree on that. */
+    public boolean isSlow(String node) {
+        return slowNodes.contains(node);
+    }
+
+    /** Tells the leader, with the next heartbeat, that {@code node} lost a race against a hedged call. */
+    public void reportStraggler(String node) {
+        unreportedStragglers.add(node);
+    }
+
     /** Returns a catalog that includes every command committed before the call. */
     public Catalog readLatest() {
         return synchronize(true, null);
@@ -72,10 +86,12 @@ public final class CatalogClient {
 
     /** Returns a catalog with at least {@code revision}, which must be committed. */
     public Catalog awaitRevision(long revision) {
-        while (catalog.revision() < revision || !isSynchronized) {
-            if (revisionWaits.computeShared(revision, this::readLatest).revision() < revision) {
-                throw new ApiException(ErrorCode.UNAVAILABLE, "catalog revision " + revision + " does not exist");
-            }
+        if (catalog.revision() < revision && isSynchronized) {
+            // The leader that committed the revision can serve it without a read barrier.
+            revisionWaits.computeShared(revision, () -> synchronize(false, null));
+        }
+        if ((catalog.revision() < revision || !isSynchronized) && readLatest().revision() < revision) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "catalog revision " + revision + " does not exist");
         }
         return catalog;
     }
@@ -132,12 +148,15 @@ public final class CatalogClient {
 
     private Catalog synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
         Catalog requested = catalog;
-        LeaderMethods.SyncRequest request =
-                new LeaderMethods.SyncRequest(requested.revision(), requested.historyHash(), linearizable, heartbeat);
+        Set<String> stragglers = new TreeSet<>(unreportedStragglers);
+        unreportedStragglers.removeAll(stragglers);
+        LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
+                requested.revision(), requested.historyHash(), linearizable, heartbeat, stragglers);
         LeaderMethods.SyncReply reply = callLeader(LeaderMethods.SYNC, request);
         synchronized (this) {
             catalog = reply.update().applyTo(catalog, requested);
             silentNodes = reply.silentNodes();
+            slowNodes = reply.slowNodes();
             isSynchronized = isSynchronized || linearizable;
             return catalog;
         }

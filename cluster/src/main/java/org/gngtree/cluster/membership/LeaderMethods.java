@@ -29,10 +29,11 @@ public final class LeaderMethods {
             long revision,
             long historyHash,
             boolean linearizable,
-            @Nullable Heartbeat heartbeat) {}
+            @Nullable Heartbeat heartbeat,
+            Set<String> stragglers) {}
 
-    /** The changes, and the nodes from which the leader has no recent heartbeat. */
-    public record SyncReply(CatalogUpdate update, Set<String> silentNodes) {}
+    /** The changes, the nodes without a recent heartbeat, and the workers that were recently far slower than others. */
+    public record SyncReply(CatalogUpdate update, Set<String> silentNodes, Set<String> slowNodes) {}
 
     /** Asks the leader to commit a command. */
     public record SubmitRequest(Command command) {}

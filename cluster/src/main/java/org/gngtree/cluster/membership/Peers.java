@@ -58,22 +58,33 @@ public final class Peers {
                         && scheduler.getNanoTime() - failureNanoTime < SUSPICION_DURATION.toNanos());
     }
 
-    /** Moves the suspected nodes to the end and keeps the order otherwise. */
+    /** Returns whether {@code node} is suspected or slow. */
+    public boolean isAvoided(String node) {
+        return isSuspected(node) || catalogClient.isSlow(node);
+    }
+
+    /** Puts slow nodes after healthy ones and suspected nodes last, and keeps the order otherwise. */
     public List<String> orderByHealth(List<String> nodes) {
         List<String> ordered = new ArrayList<>(nodes.size());
         int healthyCount = 0;
+        int reachableCount = 0;
         for (String node : nodes) {
-            ordered.add(isSuspected(node) ? ordered.size() : healthyCount++, node);
+            if (isSuspected(node)) {
+                ordered.add(node);
+            } else {
+                ordered.add(catalogClient.isSlow(node) ? reachableCount : healthyCount++, node);
+                reachableCount++;
+            }
         }
         return ordered;
     }
 
-    /** Returns the workers that accept data and are not suspected, in name order. */
+    /** Returns the workers that accept data and are not avoided, in name order. */
     public List<String> listAvailableWorkers() {
         return catalogClient.getCatalog().members().values().stream()
                 .filter(Member::acceptsData)
                 .map(member -> member.descriptor().name())
-                .filter(name -> !isSuspected(name))
+                .filter(name -> !isAvoided(name))
                 .toList();
     }
 }

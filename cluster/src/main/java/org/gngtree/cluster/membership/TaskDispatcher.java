@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs idempotent tasks that any worker can execute, with retries and speculation.
  *
- * <p>Task {@code i} is queued on the i-th available worker, round-robin, so a repeated dispatch finds the results that
+ * <p>Task {@code i} is queued on available worker {@code i} modulo their count, in the given order, so a repeated dispatch finds the results that
  * the workers remember. The tasks of an unavailable worker go to the others. Once nothing is queued, a straggling task
  * gets a duplicate, and the first result wins.
  *

@@ -12,6 +12,8 @@ import org.gngtree.cluster.ingest.ChunkWriter;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildProfiler;
+import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.QueryService;
 import org.gngtree.cluster.query.SearchService;
 import org.gngtree.cluster.query.ShardCache;
@@ -36,6 +38,7 @@ public final class ClusterNode {
     private final ReplicaReconciler reconciler;
     private final VersionLoader versionLoader;
     private final BuildServices buildServices;
+    private final BuildRecorder recorder;
     private final @Nullable Coordinator coordinator;
     private final ClusterApi api;
 
@@ -50,7 +53,10 @@ public final class ClusterNode {
         ShardCache shards = new ShardCache(node, store);
         reconciler = new ReplicaReconciler(node, store, transfer, manifests);
         versionLoader = new VersionLoader(node, store, manifests, shards);
-        buildServices = new BuildServices(node, store, transfer, replicator, manifests, versionLoader);
+        recorder = new BuildRecorder(node);
+        BuildProfiler profiler = new BuildProfiler(node, recorder);
+        buildServices =
+                new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator);
         new ChunkWriter(node, store, replicator).registerHandlers();
         new SearchService(node, store, shards).registerHandlers();
@@ -59,6 +65,7 @@ public final class ClusterNode {
                 new QueryService(node, manifests),
                 new VersionVerifier(node, store, manifests),
                 versionLoader,
+                profiler,
                 coordinator);
     }
 
@@ -69,6 +76,7 @@ public final class ClusterNode {
                 node.tasks().sleep(MAINTENANCE_INTERVAL);
             }
             reconciler.start();
+            node.tasks().repeatWhile("Sampling usage", () -> true, MAINTENANCE_INTERVAL, recorder::sampleActiveBuild);
             node.tasks().repeatWhile("Sending a heartbeat", () -> true, Heartbeat.INTERVAL, this::sendHeartbeat);
             node.tasks()
                     .repeatWhile(

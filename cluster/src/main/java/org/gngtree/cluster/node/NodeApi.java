@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
@@ -12,6 +13,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -27,6 +29,7 @@ import org.gngtree.cluster.ingest.ImportService;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.query.QueryService;
 import org.gngtree.cluster.query.VersionLoader;
 import org.gngtree.cluster.runtime.Arguments;
@@ -49,6 +52,7 @@ final class NodeApi implements ClusterApi {
     private final QueryService queries;
     private final VersionVerifier verifier;
     private final VersionLoader versionLoader;
+    private final BuildProfiler profiler;
     private final @Nullable Coordinator coordinator;
 
     NodeApi(
@@ -56,7 +60,9 @@ final class NodeApi implements ClusterApi {
             QueryService queries,
             VersionVerifier verifier,
             VersionLoader versionLoader,
+            BuildProfiler profiler,
             @Nullable Coordinator coordinator) {
+        this.profiler = profiler;
         this.node = node;
         this.catalogClient = node.catalogClient();
         this.imports = new ImportService(node);
@@ -107,7 +113,7 @@ final class NodeApi implements ClusterApi {
     @Override
     public void deleteDataset(String dataset) {
         catalogClient.submitCommand(new DatasetCommands.DeleteDataset(resolveKey(null), dataset));
-        versionLoader.activateRevision(node.getCatalog().revision(), 0);
+        versionLoader.activateRevision(node.getCatalog().revision());
     }
 
     @Override
@@ -121,7 +127,7 @@ final class NodeApi implements ClusterApi {
     public DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
         catalogClient.submitCommand(new DatasetCommands.RollBack(resolveKey(idempotencyKey), dataset, version));
         Catalog catalog = node.getCatalog();
-        versionLoader.activateRevision(catalog.revision(), 0);
+        versionLoader.activateRevision(catalog.revision());
         return catalog.describeDataset(dataset);
     }
 
@@ -138,6 +144,7 @@ final class NodeApi implements ClusterApi {
                 Objects.requireNonNullElse(request.seed(), BuildRequest.DEFAULT_SEED),
                 leafSize,
                 Objects.requireNonNullElse(request.partitions(), 0),
+                Objects.requireNonNullElse(request.plan(), ExecutionPlan.DEFAULT),
                 node.scheduler().getEpochMillis()));
         return node.getCatalog().requireBuild(buildId).toStatus();
     }
@@ -145,6 +152,11 @@ final class NodeApi implements ClusterApi {
     @Override
     public BuildStatus getBuild(long buildId) {
         return catalogClient.readLatest().requireBuild(buildId).toStatus();
+    }
+
+    @Override
+    public BuildProfile getBuildProfile(long buildId) {
+        return profiler.collectProfile(buildId);
     }
 
     @Override
@@ -157,7 +169,7 @@ final class NodeApi implements ClusterApi {
     @Override
     public BuildStatus cancelBuild(long buildId) {
         catalogClient.submitCommand(
-                new BuildCommands.FinishBuild(buildId, BuildState.CANCELLED, new Build.Outcome(null, null, null)));
+                new BuildCommands.FinishBuild(buildId, BuildState.CANCELLED, Build.Outcome.createUncommitted(null)));
         return node.getCatalog().requireBuild(buildId).toStatus();
     }
 

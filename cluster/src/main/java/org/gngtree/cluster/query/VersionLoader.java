@@ -25,12 +25,8 @@ import org.gngtree.cluster.storage.ManifestCache;
 public final class VersionLoader {
     private static final RpcMethod<LoadRequest, LoadReply> LOAD = RpcMethod.define(
             "version.load", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, LoadRequest.class, LoadReply.class);
-    private static final RpcMethod<ActivateRequest, ActivateReply> ACTIVATE = RpcMethod.define(
-            "version.activate",
-            RpcMethod.Purpose.CONTROL,
-            Duration.ofSeconds(15),
-            ActivateRequest.class,
-            ActivateReply.class);
+    private static final RpcMethod<Long, Long> ACTIVATE = RpcMethod.define(
+            "version.activate", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(15), Long.class, Long.class);
     private static final HedgePolicy STRAGGLER_POLICY =
             new HedgePolicy(Duration.ofSeconds(15), 4, Duration.ofMinutes(5));
 
@@ -45,11 +41,10 @@ public final class VersionLoader {
         this.manifests = manifests;
         this.shards = shards;
         node.rpc().registerHandler(LOAD, this::loadLocalFiles);
-        node.rpc().registerHandler(ACTIVATE, request -> {
-            SortedMap<String, Long> networkBytes = node.rpc().getTrafficMeter().getBytes(request.buildId());
-            node.catalogClient().awaitRevision(request.revision());
-            return new ActivateReply(networkBytes);
-        });
+        node.rpc()
+                .registerHandler(
+                        ACTIVATE,
+                        revision -> node.catalogClient().awaitRevision(revision).revision());
     }
 
     /** Loads the manifest on all nodes and each shard on its replicas. Returns the files that each node confirms. */
@@ -67,14 +62,9 @@ public final class VersionLoader {
         return confirmedNames;
     }
 
-    /** Waits until the reachable nodes know {@code revision}. Returns the bytes they counted for {@code buildId}. */
-    public SortedMap<String, Long> activateRevision(long revision, long buildId) {
-        SortedMap<String, Long> networkBytes = new TreeMap<>();
-        for (ActivateReply reply : callReachableNodes(ACTIVATE, name -> new ActivateRequest(revision, buildId))
-                .values()) {
-            reply.networkBytes().forEach((purpose, byteCount) -> networkBytes.merge(purpose, byteCount, Long::sum));
-        }
-        return networkBytes;
+    /** Waits until the reachable nodes know {@code revision}. */
+    public void activateRevision(long revision) {
+        callReachableNodes(ACTIVATE, name -> revision);
     }
 
     /** Opens the files of the latest versions in advance, for example after a restart. */
@@ -118,8 +108,4 @@ public final class VersionLoader {
     private record LoadRequest(Blob manifest, List<Blob> shards) {}
 
     private record LoadReply(Set<String> names) {}
-
-    private record ActivateRequest(long revision, long buildId) {}
-
-    private record ActivateReply(SortedMap<String, Long> networkBytes) {}
 }

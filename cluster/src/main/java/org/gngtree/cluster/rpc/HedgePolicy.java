@@ -11,6 +11,9 @@ public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDe
     /** For build steps. A duplicate repeats the work on whole partitions, so it must be rare. */
     public static final HedgePolicy BUILD = new HedgePolicy(Duration.ofSeconds(4), 4, Duration.ofMinutes(2));
 
+    /** For build calls whose receiver forwards them. It gives the receiver's own hedging time to succeed. */
+    public static final HedgePolicy FORWARDED_BUILD = new HedgePolicy(Duration.ofSeconds(10), 8, Duration.ofMinutes(5));
+
     /** Returns the delay in nanoseconds, given the durations of the finished ones among {@code callCount} calls. */
     public long getDelayNanos(List<Long> finishedNanos, int callCount) {
         if (finishedNanos.isEmpty() || finishedNanos.size() < callCount / 2) {

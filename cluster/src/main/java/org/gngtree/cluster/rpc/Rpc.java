@@ -39,7 +39,11 @@ public final class Rpc {
                 .decoder()
                 .andThen(handler)
                 .andThen(method.replyCodec().encoder());
-        handlers.put(method.name(), chain::apply);
+        handlers.put(method.name(), request -> {
+            byte[] reply = chain.apply(request);
+            trafficMeter.addBulkBytes(method, reply.length, request.length);
+            return reply;
+        });
     }
 
     /** Accepts requests, and serves them once {@code readiness} has completed. */
@@ -67,8 +71,15 @@ public final class Rpc {
             Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
             throw new ApiException(ErrorCode.UNAVAILABLE, address + " is unreachable: " + cause.getMessage(), cause);
         }
-        if (request instanceof TrafficMeter.Metered metered && !address.equals(localAddress)) {
-            trafficMeter.addBytes(metered.getOwnerId(), method.purpose(), (long) requestBytes.length + reply.length);
+        if (address.equals(localAddress)) {
+            // Cancels what the handler has counted.
+            trafficMeter.addBulkBytes(method, -reply.length, -requestBytes.length);
+        } else {
+            trafficMeter.addBulkBytes(method, requestBytes.length, reply.length);
+            if (request instanceof TrafficMeter.Metered metered) {
+                trafficMeter.addBytes(
+                        metered.getOwnerId(), method.purpose(), (long) requestBytes.length + reply.length);
+            }
         }
         if (reply[reply.length - 1] == ERROR_MARKER) {
             ErrorReply error = ERROR_CODEC.decoder().apply(reply);

@@ -35,6 +35,7 @@ public final class Scatter<I, R> {
     private final HedgePolicy hedgePolicy;
     private final Function<I, List<String>> replicaFunction;
     private final BiFunction<String, List<I>, R> call;
+    private Consumer<String> stragglerListener = node -> {};
 
     /**
      * Creates a scatter.
@@ -51,6 +52,12 @@ public final class Scatter<I, R> {
         this.hedgePolicy = hedgePolicy;
         this.replicaFunction = replicaFunction;
         this.call = call;
+    }
+
+    /** Reports each node whose call is still running when its substitutes have finished. Returns this scatter. */
+    public Scatter<I, R> reportStragglersTo(Consumer<String> listener) {
+        stragglerListener = listener;
+        return this;
     }
 
     /** Passes each reply to {@code sink} on the calling thread. Throws if no replica can serve some item. */
@@ -178,6 +185,9 @@ public final class Scatter<I, R> {
             } else {
                 parent.substituteReplies.addAll(replies);
                 if (--parent.pendingSubstituteCount == 0) {
+                    if (parent.callError == null) {
+                        stragglerListener.accept(parent.node);
+                    }
                     coverGroup(parent, parent.substituteReplies);
                 }
             }

@@ -7,11 +7,31 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.gngtree.cluster.runtime.Transport;
 
 /** Counts the request and reply bytes of the calls that this node makes to other nodes, per build and purpose. */
 public final class TrafficMeter {
     private final Map<Long, SortedMap<String, Long>> bytesByOwner = new HashMap<>();
+    private final AtomicLong sentBytes = new AtomicLong();
+    private final AtomicLong receivedBytes = new AtomicLong();
+
+    /** Returns the bulk bytes that this node has sent to others, in requests and in replies. */
+    public long getSentBytes() {
+        return sentBytes.get();
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes.get();
+    }
+
+    void addBulkBytes(RpcMethod<?, ?> method, long sentCount, long receivedCount) {
+        if (method.purpose().lane == Transport.Lane.BULK) {
+            sentBytes.addAndGet(sentCount);
+            receivedBytes.addAndGet(receivedCount);
+        }
+    }
 
     /** Returns the bytes counted for build {@code ownerId}, by purpose. */
     public synchronized SortedMap<String, Long> getBytes(long ownerId) {

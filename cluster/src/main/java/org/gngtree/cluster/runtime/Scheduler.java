@@ -22,6 +22,9 @@ public interface Scheduler {
     /** Returns how many tasks of one {@link WorkClass} can use a processor at the same time. */
     int getCoreCount();
 
+    /** Returns cumulative figures, which are used only for reporting. */
+    ProcessorUsage getProcessorUsage();
+
     /** Runs {@code task} on a new virtual thread. */
     void startThread(Runnable task);
 
@@ -45,6 +48,9 @@ public interface Scheduler {
         /** File reads, writes and fsync that mostly wait for the device: many threads. */
         DISK
     }
+
+    /** The processor time of this process, and the idle time of the machine averaged over its processors. */
+    record ProcessorUsage(double cpuSeconds, double idleSeconds) {}
 
     /** A unit of work. */
     @FunctionalInterface

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -51,21 +53,30 @@ public final class BlobReplicator {
 
     /** Replicates a blob that this node has just stored. A coordinator is its source but not one of its replicas. */
     public Blob replicateLocalBlob(Blob blob) {
+        return replicateLocalBlob(blob, transfer::requestFetch);
+    }
+
+    /** Replicates a local blob with {@code copier}, which makes a target hold the blob durably or throws. */
+    public Blob replicateLocalBlob(Blob blob, BiFunction<String, Blob, ?> copier) {
         List<String> local = List.of(node.getName());
         return new Replication(
-                        blob.withReplicas(local), node.self().role() == NodeRole.WORKER ? local : List.of(), Set.of())
+                        blob.withReplicas(local),
+                        node.self().role() == NodeRole.WORKER ? local : List.of(),
+                        Set.of(),
+                        copier)
                 .run();
     }
 
     /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */
     public Blob addReplicas(Blob blob, Set<String> excludedWorkers) {
-        return new Replication(blob, blob.replicas(), excludedWorkers).run();
+        return new Replication(blob, blob.replicas(), excludedWorkers, transfer::requestFetch).run();
     }
 
     private record CachedPlacement(Map<String, Member> members, Placement placement) {}
 
     private final class Replication {
         private final Blob blob;
+        private final BiFunction<String, Blob, ?> copier;
         private final Placement placement = getPlacement(node.getCatalog());
         private final int copysetNumber = sequenceNumber.getAndIncrement();
         private final Mailbox mailbox = new Mailbox(node.scheduler());
@@ -75,7 +86,8 @@ public final class BlobReplicator {
         private final List<Long> finishedNanos = new ArrayList<>();
         private String lastFailure = "too few workers are reachable";
 
-        Replication(Blob blob, List<String> holders, Set<String> excludedWorkers) {
+        Replication(Blob blob, List<String> holders, Set<String> excludedWorkers, BiFunction<String, Blob, ?> copier) {
+            this.copier = copier;
             this.blob = blob;
             this.holders = new ArrayList<>(holders);
             this.triedWorkers = new HashSet<>(excludedWorkers);
@@ -85,6 +97,7 @@ public final class BlobReplicator {
             startTargets();
             mailbox.runUntil(
                     () -> placement.isSufficient(holders), STRAGGLER_POLICY.getCheckInterval(), this::startTargets);
+            startNanoTimes.keySet().forEach(node.catalogClient()::reportStraggler);
             return blob.withReplicas(holders);
         }
 
@@ -97,11 +110,8 @@ public final class BlobReplicator {
                 }
             });
             while (!placement.isSufficient(expectedHolders)) {
-                Optional<String> target = placement.chooseTarget(
-                        expectedHolders,
-                        copysetNumber,
-                        worker ->
-                                !triedWorkers.contains(worker) && !node.peers().isSuspected(worker));
+                Optional<String> target = chooseTarget(expectedHolders, node.peers()::isAvoided)
+                        .or(() -> chooseTarget(expectedHolders, node.peers()::isSuspected));
                 if (target.isEmpty()) {
                     checkRunningTargetsSuffice();
                     return;
@@ -109,6 +119,13 @@ public final class BlobReplicator {
                 expectedHolders.add(target.get());
                 startTarget(target.get());
             }
+        }
+
+        private Optional<String> chooseTarget(List<String> expectedHolders, Predicate<String> isExcluded) {
+            return placement.chooseTarget(
+                    expectedHolders,
+                    copysetNumber,
+                    worker -> !triedWorkers.contains(worker) && !isExcluded.test(worker));
         }
 
         private void checkRunningTargetsSuffice() {
@@ -129,7 +146,7 @@ public final class BlobReplicator {
             triedWorkers.add(target);
             startNanoTimes.put(target, startNanoTime);
             mailbox.startCall(
-                    () -> transfer.requestFetch(target, sources),
+                    () -> copier.apply(target, sources),
                     reply -> {
                         startNanoTimes.remove(target);
                         holders.add(target);

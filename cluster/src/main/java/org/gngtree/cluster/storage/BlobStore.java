@@ -157,6 +157,13 @@ public final class BlobStore {
 
     /** Creates a file for about {@code expectedBytes}, which is deleted on close unless it is committed. */
     public TemporaryFile createTemporaryFile(long expectedBytes) {
+        checkSpace(expectedBytes);
+        String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
+        return new TemporaryFile(name, scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.createFile(name)));
+    }
+
+    /** Throws unless {@code expectedBytes} are usable. */
+    public void checkSpace(long expectedBytes) {
         long usableBytes = getUsableBytes();
         if (usableBytes < expectedBytes) {
             throw new ApiException(
@@ -164,8 +171,6 @@ public final class BlobStore {
                     "disk space is exhausted: " + expectedBytes + " bytes are needed and " + usableBytes
                             + " are usable");
         }
-        String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
-        return new TemporaryFile(name, scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.createFile(name)));
     }
 
     /** Records that file {@code name} failed a read, so that it is checked and fetched again. */

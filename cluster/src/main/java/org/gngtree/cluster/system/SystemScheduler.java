@@ -1,7 +1,9 @@
 package org.gngtree.cluster.system;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
     private final ExecutorService backgroundPool;
+    private long usageNanoTime = System.nanoTime();
+    private double idleSeconds;
 
     public SystemScheduler() {
         ThreadFactory backgroundThreads = createThreadFactory("background");
@@ -65,6 +69,17 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     @Override
     public int getCoreCount() {
         return coreCount;
+    }
+
+    @Override
+    public synchronized ProcessorUsage getProcessorUsage() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        long nanoTime = System.nanoTime();
+        // The load is the mean since the previous call, or negative if it is unknown.
+        double load = system.getCpuLoad();
+        idleSeconds += load >= 0 ? (1 - load) * (nanoTime - usageNanoTime) / 1e9 : 0;
+        usageNanoTime = nanoTime;
+        return new ProcessorUsage(system.getProcessCpuTime() / 1e9, idleSeconds);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Drives the state machine with encoded commands, as the replicated log does. */
 class CatalogTest {
     private static final long TERM = 7;
-    private static final Build.Outcome NO_OUTCOME = new Build.Outcome(null, null, null);
+    private static final Build.Outcome NO_OUTCOME = Build.Outcome.createUncommitted(null);
 
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
 
@@ -127,7 +128,7 @@ class CatalogTest {
     }
 
     private long submitBuild(String key, long seed) {
-        return applyCommand(new BuildCommands.SubmitBuild(key, "d", seed, 16, 0, 0));
+        return applyCommand(new BuildCommands.SubmitBuild(key, "d", seed, 16, 0, ExecutionPlan.DEFAULT, 0));
     }
 
     private void publishVersion(long buildId) {

@@ -82,6 +82,7 @@ final class ApiRoutes {
                                 request.getIdempotencyKey())),
                 Route.createJson("GET /v1/builds", _ -> Map.of("builds", api.listBuilds())),
                 Route.createJson("GET /v1/builds/{id}", request -> api.getBuild(request.getLong("id"))),
+                Route.createJson("GET /v1/builds/{id}/profile", request -> api.getBuildProfile(request.getLong("id"))),
                 Route.createJson("POST /v1/builds/{id}/cancel", request -> api.cancelBuild(request.getLong("id"))));
     }
 

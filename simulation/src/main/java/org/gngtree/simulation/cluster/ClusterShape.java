@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.config.ClusterSettings;
-import org.gngtree.cluster.config.ClusterSettings.TrainingMode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulationRandom;
 
@@ -40,7 +39,6 @@ public record ClusterShape(
                 maxSubtreeRowCount * rowBytes,
                 (int) random.drawLogUniform(1 << 10, 1 << 18),
                 workerCount == LARGE_WORKER_COUNT ? 8 : random.nextInt(2, 9),
-                random.drawElement(List.of(TrainingMode.values())),
                 Duration.ofSeconds(random.drawLogUniform(5, 90)),
                 Duration.ofSeconds(random.drawLogUniform(20, 90)));
         Machine.Hardware hardware = new Machine.Hardware(

@@ -118,6 +118,11 @@ public final class SimulatedProcess implements Scheduler {
     }
 
     @Override
+    public ProcessorUsage getProcessorUsage() {
+        return new ProcessorUsage(0, 0);
+    }
+
+    @Override
     public void startThread(Runnable task) {
         new ThreadScheduler(task).thread.start();
     }

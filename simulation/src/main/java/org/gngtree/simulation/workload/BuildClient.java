@@ -7,6 +7,7 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
 import org.gngtree.simulation.cluster.Client;
@@ -34,7 +35,13 @@ public final class BuildClient {
         // Each shard costs one call per worker, and no shard limit is below the leaf size, so large leaves bound the
         // run time.
         int leafSize = (int) (largeCluster ? random.drawLogUniform(100, 400) : random.drawLogUniform(8, 128));
-        BuildRequest request = new BuildRequest(random.nextLong(), partitionCount, leafSize);
+        ExecutionPlan plan = largeCluster || random.nextBoolean()
+                ? null
+                : new ExecutionPlan(
+                        random.drawElement(List.of(ExecutionPlan.Training.values())),
+                        random.drawElement(List.of(ExecutionPlan.Shuffle.values())),
+                        random.drawElement(List.of(ExecutionPlan.Replication.values())));
+        BuildRequest request = new BuildRequest(random.nextLong(), partitionCount, leafSize, plan);
         String key = "build-" + keyCount++;
         long minRowCount = dataset.getAcknowledgedRowCount();
         BuildStatus status = client.callWithRetries(key, api -> api.submitBuild(dataset.getName(), request, key));

@@ -135,6 +135,7 @@ final class SampleHistory {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

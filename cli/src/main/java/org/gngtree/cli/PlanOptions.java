@@ -1,0 +1,24 @@
+package org.gngtree.cli;
+
+import org.gngtree.api.ExecutionPlan;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select an {@link ExecutionPlan}. They affect the speed of a build, never its tree. */
+final class PlanOptions {
+    @Option(
+            names = "--training-plan",
+            paramLabel = "PLAN",
+            description = "automatic (default), exchange_statistics or gather_sample.")
+    ExecutionPlan.@Nullable Training training;
+
+    @Option(names = "--shuffle-plan", paramLabel = "PLAN", description = "pull (default), push or two_hop.")
+    ExecutionPlan.@Nullable Shuffle shuffle;
+
+    @Option(names = "--replication-plan", paramLabel = "PLAN", description = "copy (default) or build_on_each.")
+    ExecutionPlan.@Nullable Replication replication;
+
+    ExecutionPlan toPlan() {
+        return new ExecutionPlan(training, shuffle, replication);
+    }
+}

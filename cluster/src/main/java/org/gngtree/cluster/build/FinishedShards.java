@@ -1,0 +1,75 @@
+package org.gngtree.cluster.build;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobReplicator;
+
+/** The shards that a build has stored so far, as the leader knows them. It restores the replicas that they lose. */
+final class FinishedShards {
+    private final NodeContext node;
+    private final BlobReplicator replicator;
+    private final SortedMap<Integer, ShardBuilder.Result> results = new ConcurrentSkipListMap<>();
+    private final Map<String, CompletableFuture<Boolean>> restorations = new TreeMap<>();
+
+    FinishedShards(NodeContext node, BlobReplicator replicator) {
+        this.node = node;
+        this.replicator = replicator;
+    }
+
+    /** Returns the results by shard index. A shard that cannot be restored disappears, to be built again. */
+    SortedMap<Integer, ShardBuilder.Result> getResults() {
+        return results;
+    }
+
+    List<Blob> listBlobs() {
+        return results.values().stream().map(ShardBuilder.Result::blob).toList();
+    }
+
+    /** Starts to replace the replicas on silent workers, so that this overlaps with the remaining shards. */
+    void replaceSilentReplicas() {
+        CatalogClient catalogClient = node.catalogClient();
+        for (ShardBuilder.Result result : results.values()) {
+            List<String> replicas = result.blob().replicas();
+            if (replicas.stream().anyMatch(catalogClient::isSilent)) {
+                startRestoration(
+                        result.blob()
+                                .withReplicas(replicas.stream()
+                                        .filter(worker -> !catalogClient.isSilent(worker))
+                                        .toList()),
+                        Set.of());
+            }
+        }
+    }
+
+    /** Starts to add replicas to {@code blob}, which lists the intact ones, unless that is already under way. */
+    void startRestoration(Blob blob, Set<String> excludedWorkers) {
+        int shardIndex = BlobNames.getShardIndex(blob.name());
+        restorations.values().removeIf(CompletableFuture::isDone);
+        restorations.computeIfAbsent(
+                blob.name(),
+                name -> node.tasks().forkTask(() -> {
+                    boolean isRestored = !blob.replicas().isEmpty()
+                            && Tasks.tryAction("Restoring " + name, () -> {
+                                Blob restored = replicator.addReplicas(blob, excludedWorkers);
+                                results.computeIfPresent(
+                                        shardIndex,
+                                        (index, result) -> new ShardBuilder.Result(restored, result.summary()));
+                            });
+                    return isRestored || results.remove(shardIndex) == null;
+                }));
+    }
+
+    void awaitRestorations() {
+        restorations.values().forEach(CompletableFuture::join);
+    }
+}
