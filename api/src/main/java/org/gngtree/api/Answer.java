@@ -1,6 +1,25 @@
 package org.gngtree.api;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The complete result of a query, ordered by (distance, id). A box answer has no distances and is ordered by id. */
-public record Answer(long version, long[] ids, double @Nullable [] squaredDistances, double elapsedSeconds) {}
+/**
+ * The complete result of a query, ordered by (distance, id). A box answer has no distances and is ordered by id.
+ *
+ * @param labels one label per id if the version has labels; empty for a row that was imported without one
+ */
+public record Answer(
+        long version,
+        long[] ids,
+        double @Nullable [] squaredDistances,
+        @Nullable List<String> labels,
+        double elapsedSeconds) {
+    @JsonCreator
+    public Answer {}
+
+    /** Creates an answer without labels. */
+    public Answer(long version, long[] ids, double @Nullable [] squaredDistances, double elapsedSeconds) {
+        this(version, ids, squaredDistances, null, elapsedSeconds);
+    }
+}

@@ -13,8 +13,17 @@ public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/imports}: opens an import that creates the dataset or appends to it. */
     ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey);
 
-    /** {@code PUT /v1/imports/{id}/chunks/{index}}: stores little-endian float32 rows. Indexes start at 0. */
-    void uploadChunk(long importId, int chunkIndex, byte[] rows);
+    /**
+     * {@code PUT /v1/imports/{id}/chunks/{index}[?file=NAME]}: stores little-endian float32 rows. Indexes start at 0.
+     * Consecutive chunks with the same {@code fileName} form one imported file.
+     */
+    void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows);
+
+    /**
+     * {@code PUT /v1/imports/{id}/chunks/{index}/labels}: stores the {@link ChunkLabels} of a chunk, before or after its
+     * rows. An import has labels for all its chunks or for none.
+     */
+    void uploadLabels(long importId, int chunkIndex, List<String> labels);
 
     /** {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends all chunks atomically, in index order. */
     DatasetStatus commitImport(long importId, int chunkCount);
@@ -39,6 +48,24 @@ public interface ClusterApi {
 
     /** {@code POST /v1/datasets/{name}/rollback?version=V}: publishes a retained version under a new number. */
     DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey);
+
+    /** {@code GET /v1/datasets/{name}/files}: returns {@code {"files": [...]}} in id order. */
+    List<ImportedFile> listFiles(String dataset);
+
+    /** {@code DELETE /v1/datasets/{name}/files/{id}}: omits a file's rows from the builds submitted from now on. */
+    DatasetStatus removeFile(String dataset, long fileId);
+
+    /** {@code PUT /v1/datasets/{name}/schedule}: creates or replaces the dataset's recurring build. */
+    ScheduleStatus setSchedule(String dataset, ScheduleRequest request);
+
+    /** {@code GET /v1/datasets/{name}/schedule}. */
+    ScheduleStatus getSchedule(String dataset);
+
+    /** {@code GET /v1/schedules}: returns {@code {"schedules": [...]}}. */
+    List<ScheduleStatus> listSchedules();
+
+    /** {@code DELETE /v1/datasets/{name}/schedule}: removes the schedule, if any. Its queued builds still run. */
+    void deleteSchedule(String dataset);
 
     /** {@code POST /v1/datasets/{name}/builds}: queues a build durably and replies 202. */
     BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey);

@@ -123,7 +123,7 @@ public final class DatasetImport implements AutoCloseable {
         int chunkIndex = chunkCount++;
         executor.execute(() -> {
             try {
-                uploader.uploadChunk(session.id(), chunkIndex, rows);
+                uploader.uploadChunk(session.id(), chunkIndex, null, rows);
             } catch (RuntimeException exception) {
                 firstFailure.compareAndSet(null, exception);
             } finally {

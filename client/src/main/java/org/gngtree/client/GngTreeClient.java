@@ -8,6 +8,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
@@ -15,8 +16,11 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.api.ScheduleStatus;
 import org.gngtree.api.VerifyReport;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,10 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     private record DatasetList(List<DatasetStatus> datasets) {}
 
     private record BuildList(List<BuildStatus> builds) {}
+
+    private record FileList(List<ImportedFile> files) {}
+
+    private record ScheduleList(List<ScheduleStatus> schedules) {}
 
     public GngTreeClient(ClientOptions options) {
         sender = new HttpSender(options);
@@ -65,9 +73,16 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public void uploadChunk(long importId, int chunkIndex, byte[] rows) {
-        ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex);
+    public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
+        String query = fileName == null ? "" : "?file=" + URLEncoder.encode(fileName, StandardCharsets.UTF_8);
+        ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + query);
         caller.executeCall(call.withBody(new ApiCall.Body("application/octet-stream", rows)));
+    }
+
+    @Override
+    public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
+        ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels");
+        caller.executeCall(call.withJson(new ChunkLabels(labels)));
     }
 
     @Override
@@ -113,6 +128,38 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     public DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
         ApiCall call = createDatasetCall("POST", dataset, "/rollback?version=" + version);
         return fetchRecord(call.withIdempotencyKey(idempotencyKey), DatasetStatus.class);
+    }
+
+    @Override
+    public List<ImportedFile> listFiles(String dataset) {
+        return fetchRecord(createDatasetCall("GET", dataset, "/files"), FileList.class)
+                .files();
+    }
+
+    @Override
+    public DatasetStatus removeFile(String dataset, long fileId) {
+        return fetchRecord(createDatasetCall("DELETE", dataset, "/files/" + fileId), DatasetStatus.class);
+    }
+
+    @Override
+    public ScheduleStatus setSchedule(String dataset, ScheduleRequest request) {
+        return fetchRecord(createDatasetCall("PUT", dataset, "/schedule").withJson(request), ScheduleStatus.class);
+    }
+
+    @Override
+    public ScheduleStatus getSchedule(String dataset) {
+        return fetchRecord(createDatasetCall("GET", dataset, "/schedule"), ScheduleStatus.class);
+    }
+
+    @Override
+    public List<ScheduleStatus> listSchedules() {
+        return fetchRecord(ApiCall.create("GET", "/v1/schedules"), ScheduleList.class)
+                .schedules();
+    }
+
+    @Override
+    public void deleteSchedule(String dataset) {
+        caller.executeCall(createDatasetCall("DELETE", dataset, "/schedule"));
     }
 
     @Override

@@ -228,9 +228,9 @@ final class OutageChecks {
 
     private Blob drawChunk() {
         Catalog catalog = cluster.getCommittedCatalog();
-        return catalog.requireBlob(
-                random.drawElement(catalog.requireDataset(dataset.getName()).chunks())
-                        .blobName());
+        return catalog.requireBlob(random.drawElement(
+                        catalog.requireDataset(dataset.getName()).input().listChunks(catalog.lastId() + 1))
+                .blobName());
     }
 
     private List<SimulatedNode> listHolders(Blob blob) {

@@ -20,6 +20,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.TaskDispatcher;
@@ -145,12 +146,16 @@ final class BuildRun {
         long rowCount = build.specification().rowCount();
         progress.advanceTo(ProgressReporter.Phase.SCAN, 0);
         inputChecksum = rowCount == 0 ? 0 : services.reduceTree.reduceAll(workspace, job, new PartitionTask.SumRows());
+        // Removed files leave gaps, so the ids of the input are not the range from 0 to its row count.
+        List<Chunk> input = leadership.getCatalog().getInput(job.buildId());
         return UpperTree.createRoot(
                 workspace.getParameters(),
                 workspace.getDimension(),
                 rowCount,
-                0,
-                rowCount - 1,
+                input.isEmpty() ? 0 : input.getFirst().firstId(),
+                input.isEmpty()
+                        ? -1
+                        : input.getLast().firstId() + input.getLast().rowCount() - 1,
                 build.subtreeRowLimit());
     }
 

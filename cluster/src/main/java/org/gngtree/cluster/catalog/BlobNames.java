@@ -4,13 +4,17 @@ import java.util.regex.Pattern;
 
 /** The file names of blobs: {@code <owner id>-<kind>-<suffix>}. */
 public final class BlobNames {
-    private static final Pattern OWNED_NAME = Pattern.compile("\\d{1,18}-(chunk|shard|manifest|checkpoint)-.*");
+    private static final Pattern OWNED_NAME = Pattern.compile("\\d{1,18}-(chunk|labels|shard|manifest|checkpoint)-.*");
 
     private BlobNames() {}
 
     /** Includes a content hash, so that two uploads with the same index and different rows cannot collide. */
     public static String getChunkName(long importId, int chunkIndex, long contentHash) {
         return importId + "-chunk-" + chunkIndex + "-" + Long.toHexString(contentHash);
+    }
+
+    public static String getLabelsName(long importId, int chunkIndex, long contentHash) {
+        return importId + "-labels-" + chunkIndex + "-" + Long.toHexString(contentHash);
     }
 
     public static String getShardName(long buildId, int shardIndex) {
@@ -27,6 +31,10 @@ public final class BlobNames {
 
     public static boolean isBlobName(String name) {
         return OWNED_NAME.matcher(name).matches();
+    }
+
+    public static boolean isLabels(String name) {
+        return name.contains("-labels-");
     }
 
     public static boolean isShard(String name) {

@@ -77,9 +77,10 @@ public record Build(
     }
 
     /**
-     * What a build is asked to do. Its input is the first {@code chunkCount} chunks of the dataset.
+     * What a build is asked to do. Its input is the files that the dataset had at submission.
      *
      * @param partitionCount the scheduling hint, or 0 for none
+     * @param labelled whether a file of the input has labels
      */
     public record Specification(
             String dataset,
@@ -87,7 +88,7 @@ public record Build(
             int leafSize,
             int partitionCount,
             ExecutionPlan plan,
-            int chunkCount,
+            boolean labelled,
             long rowCount,
             long submitEpochMillis) {}
 

@@ -2,17 +2,33 @@ package org.gngtree.cluster.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.core.gng.TreeParameters;
 
 /** The commands that move a build through its life cycle. */
 public final class BuildCommands {
     /** The highest progress of a build that is not committed. */
     private static final double MAX_UNCOMMITTED_PROGRESS = 0.999;
 
+    private static final int MAX_PARTITION_COUNT = 100_000;
+
     private BuildCommands() {}
+
+    /** Throws if a parameter of {@code request} is out of range. */
+    public static void checkRequest(BuildRequest request) {
+        if (request.leafSize() != null) {
+            Arguments.checkRange("leaf_size", request.leafSize(), 1, TreeParameters.MAX_LEAF_SIZE);
+        }
+        if (request.partitions() != null) {
+            Arguments.checkRange("partitions", request.partitions(), 1, MAX_PARTITION_COUNT);
+        }
+    }
 
     private static Build requireActiveBuild(CatalogEditor editor, long buildId) {
         Build build = editor.getBase().requireBuild(buildId);
@@ -34,26 +50,42 @@ public final class BuildCommands {
             ExecutionPlan plan,
             long submitEpochMillis)
             implements Command {
+        /** Fills in the defaults of a checked {@code request}. */
+        public static SubmitBuild fromRequest(
+                String key, String dataset, BuildRequest request, long submitEpochMillis) {
+            return new SubmitBuild(
+                    key,
+                    dataset,
+                    Objects.requireNonNullElse(request.seed(), BuildRequest.DEFAULT_SEED),
+                    Objects.requireNonNullElse(request.leafSize(), BuildRequest.DEFAULT_LEAF_SIZE),
+                    Objects.requireNonNullElse(request.partitions(), 0),
+                    Objects.requireNonNullElse(request.plan(), ExecutionPlan.DEFAULT),
+                    submitEpochMillis);
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
             String parameters = "a build with seed " + seed + ", leaf_size " + leafSize
                     + (partitionCount == 0 ? "" : ", partitions " + partitionCount);
-            return editor.applyOnce("build/" + dataset + "/" + key, parameters, () -> {
-                Dataset input = editor.getBase().requireDataset(dataset);
-                Build.Specification specification = new Build.Specification(
-                        dataset,
-                        seed,
-                        leafSize,
-                        partitionCount,
-                        plan,
-                        input.chunks().size(),
-                        input.rowCount(),
-                        submitEpochMillis);
-                Build.Progress progress = new Build.Progress(0, "queued", null, Map.of());
-                long id = editor.allocateId();
-                editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, progress, null, null, null));
-                return id;
-            });
+            return editor.applyOnce("build/" + dataset + "/" + key, parameters, () -> queueBuild(editor));
+        }
+
+        /** Queues the build whatever the key. */
+        long queueBuild(CatalogEditor editor) {
+            DatasetInput input = editor.getBase().requireDataset(dataset).input();
+            Build.Specification specification = new Build.Specification(
+                    dataset,
+                    seed,
+                    leafSize,
+                    partitionCount,
+                    plan,
+                    input.hasLabels(),
+                    input.countRows(),
+                    submitEpochMillis);
+            Build.Progress progress = new Build.Progress(0, "queued", null, Map.of());
+            long id = editor.allocateId();
+            editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, progress, null, null, null));
+            return id;
         }
     }
 
@@ -127,6 +159,7 @@ public final class BuildCommands {
                                 + " published its version");
             }
             editor.putBuild(build.withOutcome(state, outcome));
+            editor.collectRemovedFiles(build.specification().dataset());
             return 0;
         }
     }

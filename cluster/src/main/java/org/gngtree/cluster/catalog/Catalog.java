@@ -70,10 +70,12 @@ public record Catalog(
         return requireFound(blobs.get(name), "file " + name);
     }
 
-    /** Returns the chunks that build {@code buildId} reads. */
+    /** Returns the chunks that build {@code buildId} reads, in id order, or throws if some have been collected. */
     public List<Chunk> getInput(long buildId) {
         Build.Specification specification = requireBuild(buildId).specification();
-        return requireDataset(specification.dataset()).chunks().subList(0, specification.chunkCount());
+        List<Chunk> chunks = requireDataset(specification.dataset()).input().listChunks(buildId);
+        boolean isComplete = chunks.stream().mapToLong(Chunk::rowCount).sum() == specification.rowCount();
+        return requireFound(isComplete ? chunks : null, "the input of build " + buildId);
     }
 
     /** Returns the oldest build that is not final, which is the one that runs. */
@@ -110,7 +112,7 @@ public record Catalog(
                         version.treeDigest()))
                 .toList();
         return new DatasetStatus(
-                name, dataset.dimension(), dataset.rowCount(), dataset.retainedVersionCount(), versions);
+                name, dataset.dimension(), dataset.input().countRows(), dataset.retainedVersionCount(), versions);
     }
 
     private static <T> T requireFound(@Nullable T value, String description) {

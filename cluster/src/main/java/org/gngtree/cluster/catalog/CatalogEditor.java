@@ -1,7 +1,10 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.pcollections.TreePMap;
@@ -36,6 +39,11 @@ public final class CatalogEditor {
     Catalog toCatalog(long historyHash) {
         return new Catalog(
                 base.revision() + 1, historyHash, lastId, members, datasets, imports, builds, blobs, idempotentResults);
+    }
+
+    /** Returns a lower bound of the ids of future builds that exceeds the ids of all present ones. */
+    long getNextId() {
+        return lastId + 1;
     }
 
     long allocateId() {
@@ -76,7 +84,7 @@ public final class CatalogEditor {
         builds = builds.plus(build.id(), build);
     }
 
-    /** Stores {@code dataset}, and removes the files of the builds that it no longer retains. */
+    /** Stores {@code dataset}, and removes the files that only its retired versions needed. */
     void putDataset(Dataset dataset) {
         datasets = datasets.plus(dataset.name(), dataset);
         Dataset previous = base.datasets().getOrDefault(dataset.name(), dataset);
@@ -85,11 +93,36 @@ public final class CatalogEditor {
                 removeVersionBlobs(version);
             }
         }
+        collectRemovedFiles(dataset.name());
+    }
+
+    /** Drops the removed files of a dataset that neither a retained version nor an unfinished build reads. */
+    void collectRemovedFiles(String datasetName) {
+        Dataset dataset = Objects.requireNonNull(datasets.get(datasetName));
+        if (dataset.input().files().stream().allMatch(file -> file.endBuildId() == null)) {
+            return;
+        }
+        List<Long> pinningBuildIds = Stream.concat(
+                        dataset.versions().stream().map(Version::buildId),
+                        builds.values().stream()
+                                .filter(build -> !build.state().isFinal()
+                                        && build.specification().dataset().equals(datasetName))
+                                .map(Build::id))
+                .toList();
+        List<InputFile> keptFiles = new ArrayList<>();
+        for (InputFile file : dataset.input().files()) {
+            if (file.endBuildId() == null || pinningBuildIds.stream().anyMatch(file::isInputOf)) {
+                keptFiles.add(file);
+            } else {
+                removeFileBlobs(file);
+            }
+        }
+        datasets = datasets.plus(datasetName, dataset.withInput(dataset.input().withFiles(List.copyOf(keptFiles))));
     }
 
     void removeDataset(Dataset dataset) {
         datasets = datasets.minus(dataset.name());
-        dataset.chunks().forEach(chunk -> removeBlob(chunk.blobName()));
+        dataset.input().files().forEach(this::removeFileBlobs);
         dataset.versions().forEach(this::removeVersionBlobs);
     }
 
@@ -106,6 +139,10 @@ public final class CatalogEditor {
 
     void removeBlob(String name) {
         blobs = blobs.minus(name);
+    }
+
+    private void removeFileBlobs(InputFile file) {
+        file.chunks().forEach(chunk -> chunk.listBlobNames().forEach(this::removeBlob));
     }
 
     private void removeVersionBlobs(Version version) {

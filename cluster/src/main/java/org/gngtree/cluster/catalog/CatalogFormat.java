@@ -15,13 +15,13 @@ import org.gngtree.cluster.rpc.Codec;
  * receives every entry from the leader, which makes compression worthwhile.
  */
 final class CatalogFormat {
-    private static final int VERSION_INITIAL = 1;
+    private static final int VERSION_INPUT_FILES = 2;
 
     private CatalogFormat() {}
 
     static byte[] encodeValue(Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(VERSION_INITIAL);
+        bytes.write(VERSION_INPUT_FILES);
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
             output.write(Codec.CBOR.writeValueAsBytes(value));
         } catch (IOException error) {
@@ -31,9 +31,9 @@ final class CatalogFormat {
     }
 
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        if (bytes[0] != VERSION_INITIAL) {
+        if (bytes[0] != VERSION_INPUT_FILES) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
-                    + ", but this release reads version " + VERSION_INITIAL + "; upgrade this node");
+                    + ", but this release reads version " + VERSION_INPUT_FILES + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
             return Codec.CBOR.readValue(input.readAllBytes(), type);

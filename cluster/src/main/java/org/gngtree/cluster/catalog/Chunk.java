@@ -1,4 +1,20 @@
 package org.gngtree.cluster.catalog;
 
-/** Consecutive rows of a dataset. {@code firstId} is assigned when the import commits. */
-public record Chunk(String blobName, long firstId, int rowCount) {}
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive rows of a dataset. {@code firstId} and {@code labelBlobName} are assigned when the import commits.
+ *
+ * @param labelBlobName the file with one label per row, if the rows have labels
+ */
+public record Chunk(
+        String blobName,
+        long firstId,
+        int rowCount,
+        @Nullable String labelBlobName) {
+    /** Returns the names of the row file and the label file. */
+    public List<String> listBlobNames() {
+        return labelBlobName == null ? List.of(blobName) : List.of(blobName, labelBlobName);
+    }
+}

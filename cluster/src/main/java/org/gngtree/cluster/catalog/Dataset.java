@@ -1,7 +1,6 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.gngtree.api.ApiException;
@@ -9,20 +8,24 @@ import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows, which are only ever appended, and the retained versions in ascending order.
+ * The imported files, the retained versions in ascending order, and the recurring build.
  *
  * @param lastVersionNumber the highest version number used so far
  */
 public record Dataset(
         String name,
         int dimension,
-        long rowCount,
-        List<Chunk> chunks,
+        DatasetInput input,
         int retainedVersionCount,
         long lastVersionNumber,
-        List<Version> versions) {
+        List<Version> versions,
+        @Nullable Schedule schedule) {
 
     public static final int DEFAULT_RETAINED_VERSION_COUNT = 2;
+
+    static Dataset createEmpty(String name, int dimension) {
+        return new Dataset(name, dimension, DatasetInput.EMPTY, DEFAULT_RETAINED_VERSION_COUNT, 0, List.of(), null);
+    }
 
     public Optional<Version> findLatestVersion() {
         return versions.isEmpty() ? Optional.empty() : Optional.of(versions.getLast());
@@ -44,26 +47,23 @@ public record Dataset(
                                 + versions.stream().map(Version::number).toList()));
     }
 
-    Dataset appendChunks(Collection<Chunk> addedChunks) {
-        List<Chunk> allChunks = new ArrayList<>(chunks);
-        long nextId = rowCount;
-        for (Chunk chunk : addedChunks) {
-            allChunks.add(new Chunk(chunk.blobName(), nextId, chunk.rowCount()));
-            nextId += chunk.rowCount();
-        }
-        return new Dataset(
-                name, dimension, nextId, List.copyOf(allChunks), retainedVersionCount, lastVersionNumber, versions);
+    Dataset withInput(DatasetInput newInput) {
+        return new Dataset(name, dimension, newInput, retainedVersionCount, lastVersionNumber, versions, schedule);
+    }
+
+    Dataset withSchedule(@Nullable Schedule newSchedule) {
+        return new Dataset(name, dimension, input, retainedVersionCount, lastVersionNumber, versions, newSchedule);
     }
 
     Dataset appendVersion(long buildId, int shardCount, String treeDigest) {
         List<Version> allVersions = new ArrayList<>(versions);
         allVersions.add(new Version(lastVersionNumber + 1, buildId, shardCount, treeDigest));
-        return new Dataset(name, dimension, rowCount, chunks, retainedVersionCount, lastVersionNumber + 1, allVersions)
+        return new Dataset(name, dimension, input, retainedVersionCount, lastVersionNumber + 1, allVersions, schedule)
                 .retainVersions(retainedVersionCount);
     }
 
     Dataset retainVersions(int count) {
         List<Version> retained = List.copyOf(versions.subList(Math.max(0, versions.size() - count), versions.size()));
-        return new Dataset(name, dimension, rowCount, chunks, count, lastVersionNumber, retained);
+        return new Dataset(name, dimension, input, count, lastVersionNumber, retained, schedule);
     }
 }

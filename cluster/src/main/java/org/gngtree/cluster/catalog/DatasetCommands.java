@@ -1,11 +1,14 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.pcollections.TreePMap;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that change imports, datasets and their retained versions. */
 public final class DatasetCommands {
@@ -31,6 +34,28 @@ public final class DatasetCommands {
         }
     }
 
+    private static void checkLabels(Import openImport) {
+        if (openImport.labels().isEmpty()) {
+            return;
+        }
+        SortedSet<Integer> indexes = new TreeSet<>(openImport.chunks().keySet());
+        indexes.addAll(openImport.labels().keySet());
+        for (int index : indexes) {
+            int rowCount = countRows(openImport.chunks().get(index));
+            int labelCount = countRows(openImport.labels().get(index));
+            if (rowCount != labelCount) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "chunk " + index + " of import " + openImport.id() + " has " + rowCount + " rows and "
+                                + labelCount + " labels; an import with labels needs one for every row");
+            }
+        }
+    }
+
+    private static int countRows(Import.@Nullable Part part) {
+        return part == null ? 0 : part.rowCount();
+    }
+
     /** Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. */
     public record BeginImport(String key, String parameters, String dataset, int dimension, int maxChunkRowCount)
             implements Command {
@@ -39,31 +64,44 @@ public final class DatasetCommands {
             return editor.applyOnce("import/" + dataset + "/" + key, parameters, () -> {
                 checkDimension(editor.getBase(), dataset, dimension);
                 long id = editor.allocateId();
-                editor.putImport(
-                        new Import(id, dataset, dimension, maxChunkRowCount, Import.State.OPEN, TreePMap.empty()));
+                editor.putImport(Import.createOpen(id, dataset, dimension, maxChunkRowCount));
                 return id;
             });
         }
     }
 
-    /** A chunk that is durable on all its replicas. */
-    public record StoredChunk(int index, int rowCount, Blob blob) {}
+    /** The rows or the labels of a chunk, durable on all their replicas. Only rows carry a {@code fileName}. */
+    public record StoredChunk(
+            int index, int rowCount, Blob blob, @Nullable String fileName) {
+        @JsonCreator
+        public StoredChunk {}
 
-    /** Records chunks of an open import. */
+        public StoredChunk(int index, int rowCount, Blob blob) {
+            this(index, rowCount, blob, null);
+        }
+
+        public StoredChunk withFileName(@Nullable String newFileName) {
+            return new StoredChunk(index, rowCount, blob, newFileName);
+        }
+    }
+
+    /** Records rows and labels of an open import. */
     public record AddChunks(long importId, List<StoredChunk> chunks) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Import openImport = requireOpenImport(editor.getBase(), importId);
             for (StoredChunk chunk : chunks) {
-                Chunk previous = openImport.chunks().get(chunk.index());
+                Import.Part part =
+                        new Import.Part(chunk.index(), chunk.blob().name(), chunk.rowCount(), chunk.fileName());
+                Import.Part previous = openImport.selectParts(part.blobName()).get(part.index());
                 if (previous == null) {
-                    openImport = openImport.withChunk(
-                            chunk.index(), new Chunk(chunk.blob().name(), 0, chunk.rowCount()));
+                    openImport = openImport.withPart(part);
                     editor.putBlob(chunk.blob());
-                } else if (!previous.blobName().equals(chunk.blob().name())) {
+                } else if (!previous.equals(part)) {
                     throw new ApiException(
                             ErrorCode.CONFLICT,
-                            "chunk " + chunk.index() + " of import " + importId + " is already stored with other rows");
+                            "chunk " + chunk.index() + " of import " + importId + " is already stored with other "
+                                    + (BlobNames.isLabels(part.blobName()) ? "labels" : "rows or another file name"));
                 }
             }
             editor.putImport(openImport);
@@ -80,27 +118,18 @@ public final class DatasetCommands {
                 return 0;
             }
             Import openImport = requireOpenImport(catalog, importId);
-            SortedMap<Integer, Chunk> chunks = openImport.chunks();
+            SortedMap<Integer, Import.Part> chunks = openImport.chunks();
             if (chunks.size() != chunkCount || (chunkCount > 0 && chunks.lastKey() != chunkCount - 1)) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
                         "chunk_count is " + chunkCount + ", but import " + importId + " has " + chunks.size()
                                 + " chunks" + (chunks.isEmpty() ? "" : " with indexes up to " + chunks.lastKey()));
             }
+            checkLabels(openImport);
             String name = openImport.dataset();
             checkDimension(catalog, name, openImport.dimension());
-            Dataset dataset = catalog.datasets().get(name);
-            if (dataset == null) {
-                dataset = new Dataset(
-                        name,
-                        openImport.dimension(),
-                        0,
-                        List.of(),
-                        Dataset.DEFAULT_RETAINED_VERSION_COUNT,
-                        0,
-                        List.of());
-            }
-            editor.putDataset(dataset.appendChunks(chunks.values()));
+            Dataset dataset = catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension()));
+            editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED));
             return 0;
         }
@@ -113,9 +142,25 @@ public final class DatasetCommands {
             if (editor.getBase().requireImport(importId).state() != Import.State.ABORTED) {
                 Import openImport = requireOpenImport(editor.getBase(), importId);
                 openImport.chunks().values().forEach(chunk -> editor.removeBlob(chunk.blobName()));
+                openImport.labels().values().forEach(labels -> editor.removeBlob(labels.blobName()));
                 editor.putImport(openImport.closeAs(Import.State.ABORTED));
             }
             return 0;
+        }
+    }
+
+    /** Hides a file from later builds. Its chunks stay until no retained version and no earlier build reads them. */
+    public record RemoveFile(String key, String dataset, long fileId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("remove/" + dataset + "/" + key, "a file removal", () -> {
+                Dataset current = editor.getBase().requireDataset(dataset);
+                if (fileId < 1 || fileId > current.input().lastFileId()) {
+                    throw new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no file " + fileId);
+                }
+                editor.putDataset(current.withInput(current.input().removeFile(fileId, editor.getNextId())));
+                return 0;
+            });
         }
     }
 

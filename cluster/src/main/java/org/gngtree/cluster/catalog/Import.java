@@ -1,25 +1,45 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
-/** An import. {@code chunks} holds the stored chunks by index while the import is open. */
+/** An import. While it is open, {@code chunks} and {@code labels} hold the stored files by chunk index. */
 public record Import(
-        long id, String dataset, int dimension, int maxChunkRowCount, State state, SortedMap<Integer, Chunk> chunks) {
+        long id,
+        String dataset,
+        int dimension,
+        int maxChunkRowCount,
+        State state,
+        SortedMap<Integer, Part> chunks,
+        SortedMap<Integer, Part> labels) {
+    static Import createOpen(long id, String dataset, int dimension, int maxChunkRowCount) {
+        return new Import(id, dataset, dimension, maxChunkRowCount, State.OPEN, TreePMap.empty(), TreePMap.empty());
+    }
 
-    Import withChunk(int index, Chunk chunk) {
-        return new Import(
-                id,
-                dataset,
-                dimension,
-                maxChunkRowCount,
-                state,
-                TreePMap.fromSortedMap(chunks).plus(index, chunk));
+    /** Returns the stored files of the same kind as {@code blobName}: rows or labels. */
+    SortedMap<Integer, Part> selectParts(String blobName) {
+        return BlobNames.isLabels(blobName) ? labels : chunks;
+    }
+
+    Import withPart(Part part) {
+        SortedMap<Integer, Part> parts =
+                TreePMap.fromSortedMap(selectParts(part.blobName())).plus(part.index(), part);
+        return BlobNames.isLabels(part.blobName())
+                ? new Import(id, dataset, dimension, maxChunkRowCount, state, chunks, parts)
+                : new Import(id, dataset, dimension, maxChunkRowCount, state, parts, labels);
     }
 
     Import closeAs(State finalState) {
-        return new Import(id, dataset, dimension, maxChunkRowCount, finalState, TreePMap.empty());
+        return new Import(id, dataset, dimension, maxChunkRowCount, finalState, TreePMap.empty(), TreePMap.empty());
     }
+
+    /** The stored rows, or the stored labels, of chunk {@code index}. Only rows carry a {@code fileName}. */
+    public record Part(
+            int index,
+            String blobName,
+            int rowCount,
+            @Nullable String fileName) {}
 
     /** The life cycle of an import. */
     public enum State {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetStatus;
@@ -14,9 +15,12 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.label.LabelList;
+import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.TaskDispatcher;
@@ -26,6 +30,7 @@ import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.formats.Distribution;
+import org.jspecify.annotations.Nullable;
 
 /** Runs imports on the node that receives them. An import becomes visible through one catalog command. */
 public final class ImportService {
@@ -53,16 +58,47 @@ public final class ImportService {
     }
 
     /** Validates {@code rows}, stores them on all replicas and records the chunk. */
-    public void uploadChunk(long importId, int chunkIndex, byte[] rows) {
-        Catalog catalog = catalogClient.lookUp(candidate -> {
-            candidate.requireImport(importId);
-            return candidate;
-        });
+    public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
+        if (fileName != null) {
+            Arguments.checkRange("the length of the file name", fileName.length(), 1, ImportedFile.MAX_NAME_LENGTH);
+        }
+        Catalog catalog = lookUpImport(importId);
         Import openImport = DatasetCommands.requireOpenImport(catalog, importId);
         int rowCount =
                 node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> validateRows(openImport, chunkIndex, rows));
         ChunkWriter.UploadRequest request = new ChunkWriter.UploadRequest(
                 new ChunkWriter.Target(catalog.revision(), importId, chunkIndex, rowCount), rows);
+        storeOnWorker(
+                importId,
+                chunkIndex,
+                worker -> node.peers()
+                        .callNode(worker, ChunkWriter.UPLOAD, request)
+                        .withFileName(fileName));
+    }
+
+    /** Validates the {@code labels} of a chunk, stores them on all replicas and records them. */
+    public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
+        Catalog catalog = lookUpImport(importId);
+        Import openImport = DatasetCommands.requireOpenImport(catalog, importId);
+        Arguments.checkRange("the chunk index", chunkIndex, 0, MAX_CHUNK_COUNT - 1);
+        Arguments.checkRange(
+                "the label count", Arguments.checkPresent("labels", labels).size(), 1, openImport.maxChunkRowCount());
+        LabelList encoded =
+                node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> LabelList.encodeLabels(chunkIndex, labels));
+        LabelStore.UploadRequest request =
+                new LabelStore.UploadRequest(catalog.revision(), importId, chunkIndex, encoded);
+        storeOnWorker(importId, chunkIndex, worker -> node.peers().callNode(worker, LabelStore.UPLOAD, request));
+    }
+
+    /** Returns a catalog that knows import {@code importId}. */
+    private Catalog lookUpImport(long importId) {
+        return catalogClient.lookUp(candidate -> {
+            candidate.requireImport(importId);
+            return candidate;
+        });
+    }
+
+    private void storeOnWorker(long importId, int chunkIndex, Function<String, DatasetCommands.StoredChunk> upload) {
         List<String> workers = new ArrayList<>(node.peers().listAvailableWorkers());
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
@@ -72,7 +108,7 @@ public final class ImportService {
                 node.scheduler(),
                 UPLOAD_HEDGE,
                 index -> workers.subList(0, Math.min(workers.size(), UPLOAD_TARGET_COUNT)),
-                (worker, indexes) -> node.peers().callNode(worker, ChunkWriter.UPLOAD, request));
+                (worker, indexes) -> upload.apply(worker));
         catalogClient.submitCommand(
                 new DatasetCommands.AddChunks(importId, scatter.collectReplies(List.of(chunkIndex))));
     }

@@ -9,6 +9,7 @@ import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.ChunkWriter;
+import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
@@ -59,6 +60,7 @@ public final class ClusterNode {
                 new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator);
         new ChunkWriter(node, store, replicator).registerHandlers();
+        new LabelStore(node, store, replicator).registerHandlers();
         new SearchService(node, store, shards).registerHandlers();
         api = new NodeApi(
                 node,

@@ -18,6 +18,7 @@ import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.schedule.ScheduleRunner;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.RepairPlanner;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,11 @@ final class Coordinator {
                 isCurrent,
                 Duration.ofMinutes(1),
                 new ImportExpiry(node, leadership)::abortIdleImports);
+        tasks.repeatWhile(
+                "Scheduling builds",
+                isCurrent,
+                Duration.ofSeconds(1),
+                new ScheduleRunner(node.scheduler(), leadership)::advanceSchedules);
         node.scheduler().startThread(new BuildQueue(buildServices, leadership, repairPlanner)::runBuilds);
     }
 

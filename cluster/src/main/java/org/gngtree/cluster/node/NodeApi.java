@@ -1,7 +1,6 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
@@ -13,18 +12,22 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.api.ScheduleStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.cluster.ingest.ImportService;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
@@ -33,9 +36,9 @@ import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.query.QueryService;
 import org.gngtree.cluster.query.VersionLoader;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.schedule.Schedules;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.cluster.verify.VersionVerifier;
-import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeApi implements ClusterApi {
     private static final Pattern DATASET_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
     private static final int MAX_KEY_LENGTH = 256;
-    private static final int MAX_PARTITION_COUNT = 100_000;
     private static final int MAX_RETAINED_VERSION_COUNT = 1000;
 
     private final NodeContext node;
@@ -78,8 +80,13 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public void uploadChunk(long importId, int chunkIndex, byte[] rows) {
-        imports.uploadChunk(importId, chunkIndex, rows);
+    public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
+        imports.uploadChunk(importId, chunkIndex, fileName, rows);
+    }
+
+    @Override
+    public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
+        imports.uploadLabels(importId, chunkIndex, labels);
     }
 
     @Override
@@ -132,20 +139,48 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
+    public List<ImportedFile> listFiles(String dataset) {
+        return catalogClient.readLatest().requireDataset(dataset).input().files().stream()
+                .map(InputFile::toStatus)
+                .toList();
+    }
+
+    @Override
+    public DatasetStatus removeFile(String dataset, long fileId) {
+        catalogClient.submitCommand(new DatasetCommands.RemoveFile(resolveKey(null), dataset, fileId));
+        return node.getCatalog().describeDataset(dataset);
+    }
+
+    @Override
+    public ScheduleStatus setSchedule(String dataset, ScheduleRequest request) {
+        catalogClient.submitCommand(Schedules.createCommand(
+                resolveKey(null), dataset, request, node.scheduler().getEpochMillis()));
+        return Schedules.describeSchedule(
+                node.getCatalog(), dataset, node.scheduler().getEpochMillis());
+    }
+
+    @Override
+    public ScheduleStatus getSchedule(String dataset) {
+        return Schedules.describeSchedule(
+                catalogClient.readLatest(), dataset, node.scheduler().getEpochMillis());
+    }
+
+    @Override
+    public List<ScheduleStatus> listSchedules() {
+        return Schedules.describeSchedules(
+                catalogClient.readLatest(), node.scheduler().getEpochMillis());
+    }
+
+    @Override
+    public void deleteSchedule(String dataset) {
+        catalogClient.submitCommand(new ScheduleCommands.DeleteSchedule(resolveKey(null), dataset));
+    }
+
+    @Override
     public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
-        int leafSize = Objects.requireNonNullElse(request.leafSize(), BuildRequest.DEFAULT_LEAF_SIZE);
-        Arguments.checkRange("leaf_size", leafSize, 1, TreeParameters.MAX_LEAF_SIZE);
-        if (request.partitions() != null) {
-            Arguments.checkRange("partitions", request.partitions(), 1, MAX_PARTITION_COUNT);
-        }
-        long buildId = catalogClient.submitCommand(new BuildCommands.SubmitBuild(
-                resolveKey(idempotencyKey),
-                dataset,
-                Objects.requireNonNullElse(request.seed(), BuildRequest.DEFAULT_SEED),
-                leafSize,
-                Objects.requireNonNullElse(request.partitions(), 0),
-                Objects.requireNonNullElse(request.plan(), ExecutionPlan.DEFAULT),
-                node.scheduler().getEpochMillis()));
+        BuildCommands.checkRequest(request);
+        long buildId = catalogClient.submitCommand(BuildCommands.SubmitBuild.fromRequest(
+                resolveKey(idempotencyKey), dataset, request, node.scheduler().getEpochMillis()));
         return node.getCatalog().requireBuild(buildId).toStatus();
     }
 

@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.label.LabelLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Scatter;
@@ -41,11 +42,13 @@ public final class QueryService {
 
     private final NodeContext node;
     private final ManifestCache manifests;
+    private final LabelLookup labels;
     private final Map<String, AtomicInteger> pendingCallCounts = new ConcurrentHashMap<>();
 
     public QueryService(NodeContext node, ManifestCache manifests) {
         this.node = node;
         this.manifests = manifests;
+        this.labels = new LabelLookup(node, SEARCH_HEDGE);
     }
 
     /** Answers from the index. */
@@ -88,6 +91,7 @@ public final class QueryService {
                 version,
                 hits.ids(),
                 hits.squaredDistances(),
+                labels.fetchLabels(pinned.catalog(), pinned.version(), hits.ids()),
                 node.tasks().getElapsed(startNanoTime).toNanos() / 1e9);
     }
 

@@ -14,7 +14,7 @@ public interface Scheduler {
     /** Returns monotonic time. All timeouts use it, so a wall clock jump has no effect on them. */
     long getNanoTime();
 
-    /** Returns wall clock time, which is used only for reporting. */
+    /** Returns wall clock time, which is used only for reporting and for cron schedules. */
     long getEpochMillis();
 
     long getRandomLong();

@@ -31,7 +31,7 @@ import org.gngtree.core.shard.ShardVerifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rereads a version. Every reachable replica of its shards and input is compared with its checksum; one intact replica
+ * Rereads a version. Every reachable replica of its shards, input and labels is compared with its checksum; one intact replica
  * of each shard is checked against the tree's invariants; and the rows of the shards are compared with the input.
  */
 public final class VersionVerifier {
@@ -72,7 +72,9 @@ public final class VersionVerifier {
         List<Blob> blobs = Stream.of(
                         List.of(manifestBlob.name()),
                         shardNames,
-                        input.stream().map(Chunk::blobName).toList())
+                        input.stream()
+                                .flatMap(chunk -> chunk.listBlobNames().stream())
+                                .toList())
                 .flatMap(List::stream)
                 .map(catalog::requireBlob)
                 .toList();

@@ -32,7 +32,7 @@ class CatalogTest {
         long buildId = submitBuild("key", 1);
         importChunks("second", 3);
 
-        assertThat(getCatalog().requireDataset("d").chunks())
+        assertThat(getCatalog().requireDataset("d").input().listChunks(Long.MAX_VALUE))
                 .extracting(Chunk::firstId)
                 .containsExactly(0L, 10L, 15L);
         assertThat(getCatalog().getInput(buildId)).hasSize(2);
@@ -45,7 +45,7 @@ class CatalogTest {
 
         assertThatThrownBy(() -> applyCommand(new DatasetCommands.CommitImport(importId, 1)))
                 .hasMessageContaining("indexes up to 1");
-        assertThat(getCatalog().requireDataset("d").rowCount()).isEqualTo(15);
+        assertThat(getCatalog().describeDataset("d").rowCount()).isEqualTo(15);
     }
 
     @Test

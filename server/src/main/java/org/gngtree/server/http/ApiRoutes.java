@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.ScheduleRequest;
 
 /** Maps each route to its method of {@link ClusterApi}. */
 final class ApiRoutes {
@@ -19,6 +21,7 @@ final class ApiRoutes {
                         createImportRoutes(api),
                         createDatasetRoutes(api),
                         createBuildRoutes(api),
+                        createScheduleRoutes(api),
                         createQueryRoutes(api),
                         createNodeRoutes(api))
                 .flatMap(List::stream)
@@ -34,11 +37,20 @@ final class ApiRoutes {
                                 request.readJson(ImportRequest.class),
                                 request.getIdempotencyKey())),
                 Route.createEmpty(
-                                "PUT /v1/imports/{id}/chunks/{index}",
+                                "PUT /v1/imports/{id}/chunks/{index}?file",
                                 request -> api.uploadChunk(
                                         request.getLong("id"),
                                         request.getInt("index"),
+                                        request.getOptionalString("file"),
                                         request.readBody(ImportSession.MAX_CHUNK_BYTES)))
+                        .withLoadClass(Route.LoadClass.UPLOAD),
+                Route.createEmpty(
+                                "PUT /v1/imports/{id}/chunks/{index}/labels",
+                                request -> api.uploadLabels(
+                                        request.getLong("id"),
+                                        request.getInt("index"),
+                                        request.readJson(ChunkLabels.class, ImportSession.MAX_CHUNK_BYTES)
+                                                .labels()))
                         .withLoadClass(Route.LoadClass.UPLOAD),
                 Route.createJson(
                         "POST /v1/imports/{id}/commit?chunk_count",
@@ -60,6 +72,12 @@ final class ApiRoutes {
                         .withQueryRole(),
                 Route.createEmpty(
                         "DELETE /v1/datasets/{name}", request -> api.deleteDataset(request.getString("name"))),
+                Route.createJson(
+                        "GET /v1/datasets/{name}/files",
+                        request -> Map.of("files", api.listFiles(request.getString("name")))),
+                Route.createJson(
+                        "DELETE /v1/datasets/{name}/files/{id}",
+                        request -> api.removeFile(request.getString("name"), request.getLong("id"))),
                 Route.createJson(
                         "PUT /v1/datasets/{name}/retention?version_count",
                         request -> api.setRetention(request.getString("name"), request.getInt("version_count"))),
@@ -84,6 +102,19 @@ final class ApiRoutes {
                 Route.createJson("GET /v1/builds/{id}", request -> api.getBuild(request.getLong("id"))),
                 Route.createJson("GET /v1/builds/{id}/profile", request -> api.getBuildProfile(request.getLong("id"))),
                 Route.createJson("POST /v1/builds/{id}/cancel", request -> api.cancelBuild(request.getLong("id"))));
+    }
+
+    private static List<Route> createScheduleRoutes(ClusterApi api) {
+        return List.of(
+                Route.createJson(
+                        "PUT /v1/datasets/{name}/schedule",
+                        request -> api.setSchedule(request.getString("name"), request.readJson(ScheduleRequest.class))),
+                Route.createJson(
+                        "GET /v1/datasets/{name}/schedule", request -> api.getSchedule(request.getString("name"))),
+                Route.createEmpty(
+                        "DELETE /v1/datasets/{name}/schedule",
+                        request -> api.deleteSchedule(request.getString("name"))),
+                Route.createJson("GET /v1/schedules", _ -> Map.of("schedules", api.listSchedules())));
     }
 
     private static List<Route> createQueryRoutes(ClusterApi api) {

@@ -47,6 +47,11 @@ final class Exchange {
         return value;
     }
 
+    @Nullable
+    String getOptionalString(String name) {
+        return context.queryParam(name);
+    }
+
     long getLong(String name) {
         return parseParameter(name, Long::valueOf, "a 64-bit integer");
     }
@@ -75,7 +80,11 @@ final class Exchange {
 
     /** Parses the body as JSON whatever its Content-Type. An empty body is equivalent to an empty object. */
     <T> T readJson(Class<T> type) {
-        byte[] body = readBody(ApiLimits.MAX_JSON_BYTES);
+        return readJson(type, ApiLimits.MAX_JSON_BYTES);
+    }
+
+    <T> T readJson(Class<T> type, int limitBytes) {
+        byte[] body = readBody(limitBytes);
         boolean blank = IntStream.range(0, body.length).allMatch(index -> Character.isWhitespace(body[index]));
         byte[] json = blank ? "{}".getBytes(StandardCharsets.UTF_8) : body;
         try {

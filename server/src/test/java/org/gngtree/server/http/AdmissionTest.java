@@ -82,7 +82,7 @@ class AdmissionTest {
 
             assertThat(fixture.calls).isEmpty();
             fixture.startRequest(UPLOAD, removeLength(createBody(100_000))).join();
-            assertThat(fixture.calls).containsExactly("uploadChunk[1,0,\"100000 bytes\"]");
+            assertThat(fixture.calls).containsExactly("uploadChunk[1,0,null,\"100000 bytes\"]");
         }
     }
 

@@ -42,7 +42,9 @@ class ApiRoutesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', emptyValue = "", textBlock = """
                     POST /v1/datasets/d/imports | {"dimension":2,"expected_row_count":5} | 200 | beginImport["d",{"dimension":2,"expected_row_count":5},"key"]
-                    PUT /v1/imports/4/chunks/2 | 12345678 | 204 | uploadChunk[4,2,"8 bytes"]
+                    PUT /v1/imports/4/chunks/2 | 12345678 | 204 | uploadChunk[4,2,null,"8 bytes"]
+                    PUT /v1/imports/4/chunks/2?file=..%2Fa+%3Cb%3E%26.csv | 1234 | 204 | uploadChunk[4,2,"../a <b>&.csv","4 bytes"]
+                    PUT /v1/imports/4/chunks/2/labels | {"labels":["a","<b>"]} | 204 | uploadLabels[4,2,["a","<b>"]]
                     POST /v1/imports/4/commit?chunk_count=3 | '' | 200 | commitImport[4,3]
                     DELETE /v1/imports/4 | '' | 204 | abortImport[4]
                     POST /v1/datasets/d/generate | {"count":9,"distribution":"x","seed":1} | 200 | generateDataset["d",{"count":9,"distribution":"x","seed":1},"key"]
@@ -51,6 +53,12 @@ class ApiRoutesTest {
                     DELETE /v1/datasets/d | '' | 204 | deleteDataset["d"]
                     PUT /v1/datasets/d/retention?version_count=3 | '' | 200 | setRetention["d",3]
                     POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,"key"]
+                    GET /v1/datasets/d/files | '' | 200 | listFiles["d"]
+                    DELETE /v1/datasets/d/files/3 | '' | 200 | removeFile["d",3]
+                    PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}}]
+                    GET /v1/datasets/d/schedule | '' | 200 | getSchedule["d"]
+                    DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d"]
+                    GET /v1/schedules | '' | 200 | listSchedules
                     POST /v1/datasets/d/builds | {"seed":2,"leaf_size":8} | 202 | submitBuild["d",{"seed":2,"leaf_size":8},"key"]
                     POST /v1/datasets/d/builds | '' | 202 | submitBuild["d",{},"key"]
                     GET /v1/builds/5 | '' | 200 | getBuild[5]

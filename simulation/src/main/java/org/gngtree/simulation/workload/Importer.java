@@ -81,7 +81,7 @@ public final class Importer {
                 bytes.asFloatBuffer().put(rows, index * chunkLength, length);
                 client.runWithRetries(
                         "upload chunk " + index + " of import " + session.id(),
-                        api -> api.uploadChunk(session.id(), index, bytes.array()));
+                        api -> api.uploadChunk(session.id(), index, null, bytes.array()));
             }
         };
         Stream.generate(() -> client.startTask(uploadChunks))

@@ -1,0 +1,93 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The imported files of a dataset in id order, including the removed ones that a build or a version still pins.
+ *
+ * @param nextRowId the id of the next imported row; row ids and file ids are never reused
+ */
+public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileId) {
+    static final DatasetInput EMPTY = new DatasetInput(List.of(), 0, 0);
+
+    /** Returns the chunks that build {@code buildId} reads, or would read if it were submitted next. */
+    public List<Chunk> listChunks(long buildId) {
+        return files.stream()
+                .filter(file -> file.isInputOf(buildId))
+                .flatMap(file -> file.chunks().stream())
+                .toList();
+    }
+
+    /** Returns the chunk that holds the existing row {@code rowId}, in logarithmic time. */
+    public Chunk findChunk(long rowId) {
+        InputFile file =
+                findFloor(files, candidate -> candidate.chunks().getFirst().firstId(), rowId);
+        return findFloor(file.chunks(), Chunk::firstId, rowId);
+    }
+
+    /** Returns the number of rows in the files that are not removed. */
+    long countRows() {
+        return streamPresentFiles().mapToLong(InputFile::countRows).sum();
+    }
+
+    /** Returns whether a file that is not removed has labels. */
+    boolean hasLabels() {
+        return streamPresentFiles().anyMatch(InputFile::hasLabels);
+    }
+
+    /** Appends the chunks of a complete import. Consecutive chunks with the same file name form one file. */
+    DatasetInput appendImport(Import source, long firstBuildId) {
+        List<InputFile> allFiles = new ArrayList<>(files);
+        List<Chunk> fileChunks = new ArrayList<>();
+        long rowId = nextRowId;
+        long fileId = lastFileId;
+        for (Import.Part rows : source.chunks().values()) {
+            Import.Part labels = source.labels().get(rows.index());
+            fileChunks.add(
+                    new Chunk(rows.blobName(), rowId, rows.rowCount(), labels == null ? null : labels.blobName()));
+            rowId += rows.rowCount();
+            Import.Part next = source.chunks().get(rows.index() + 1);
+            if (next == null || !Objects.equals(next.fileName(), rows.fileName())) {
+                String name = Objects.requireNonNullElse(rows.fileName(), "import-" + source.id());
+                allFiles.add(new InputFile(++fileId, name, List.copyOf(fileChunks), firstBuildId, null));
+                fileChunks.clear();
+            }
+        }
+        return new DatasetInput(List.copyOf(allFiles), rowId, fileId);
+    }
+
+    /** Hides file {@code fileId} from the builds from {@code endBuildId} on, unless it is removed already. */
+    DatasetInput removeFile(long fileId, long endBuildId) {
+        return withFiles(files.stream()
+                .map(file -> file.id() == fileId && file.endBuildId() == null
+                        ? new InputFile(fileId, file.name(), file.chunks(), file.firstBuildId(), endBuildId)
+                        : file)
+                .toList());
+    }
+
+    DatasetInput withFiles(List<InputFile> newFiles) {
+        return new DatasetInput(newFiles, nextRowId, lastFileId);
+    }
+
+    private Stream<InputFile> streamPresentFiles() {
+        return files.stream().filter(file -> file.endBuildId() == null);
+    }
+
+    /** Returns the last of the ascending {@code elements} whose key is at most {@code key}. */
+    private static <T> T findFloor(List<T> elements, ToLongFunction<T> keyFunction, long key) {
+        int low = 0;
+        for (int high = elements.size(); high - low > 1; ) {
+            int middle = (low + high) >>> 1;
+            if (keyFunction.applyAsLong(elements.get(middle)) <= key) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return elements.get(low);
+    }
+}

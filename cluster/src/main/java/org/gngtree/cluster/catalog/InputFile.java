@@ -1,0 +1,40 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import org.gngtree.api.ImportedFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An imported file: one or more chunks with consecutive ids.
+ *
+ * <p>Build ids grow with submission time, so an interval of them states which builds read the file. A build therefore
+ * pins its input without listing it.
+ *
+ * @param firstBuildId the lowest id of a build that reads the file
+ * @param endBuildId the lowest id of a build that no longer reads it, or null until the file is removed
+ */
+public record InputFile(
+        long id,
+        String name,
+        List<Chunk> chunks,
+        long firstBuildId,
+        @Nullable Long endBuildId) {
+    boolean isInputOf(long buildId) {
+        return firstBuildId <= buildId && (endBuildId == null || buildId < endBuildId);
+    }
+
+    boolean hasLabels() {
+        return chunks.getFirst().labelBlobName() != null;
+    }
+
+    long countRows() {
+        return chunks.getLast().firstId()
+                + chunks.getLast().rowCount()
+                - chunks.getFirst().firstId();
+    }
+
+    /** Returns the public view of this file. */
+    public ImportedFile toStatus() {
+        return new ImportedFile(id, name, chunks.getFirst().firstId(), countRows(), hasLabels(), endBuildId != null);
+    }
+}

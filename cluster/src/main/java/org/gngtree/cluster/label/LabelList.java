@@ -1,0 +1,61 @@
+package org.gngtree.cluster.label;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportSession;
+import org.gngtree.core.kernel.Hashes;
+
+/** Validated labels in UTF-8. Label {@code i} has the bytes from {@code offsets[i]} to {@code offsets[i + 1]}. */
+public record LabelList(int[] offsets, byte[] text) {
+    /** Encodes {@code labels}, or throws an {@link ApiException} that names the first invalid one. */
+    public static LabelList encodeLabels(int chunkIndex, List<String> labels) {
+        int[] offsets = new int[labels.size() + 1];
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        int row = 0;
+        for (String label : labels) {
+            if (label == null) {
+                throw createInvalid(chunkIndex, row, "is null; every label must be a string");
+            }
+            byte[] bytes = label.getBytes(StandardCharsets.UTF_8);
+            if (bytes.length > ChunkLabels.MAX_LABEL_BYTES) {
+                throw createInvalid(
+                        chunkIndex, row, "has " + bytes.length + " bytes; the limit is " + ChunkLabels.MAX_LABEL_BYTES);
+            }
+            if (!new String(bytes, StandardCharsets.UTF_8).equals(label)) {
+                throw createInvalid(chunkIndex, row, "has an unpaired surrogate, which UTF-8 cannot represent");
+            }
+            text.writeBytes(bytes);
+            offsets[++row] = text.size();
+            if (text.size() + (long) row > ImportSession.MAX_CHUNK_BYTES) {
+                throw new ApiException(
+                        ErrorCode.REQUEST_TOO_LARGE,
+                        "the labels of chunk " + chunkIndex + " exceed " + ImportSession.MAX_CHUNK_BYTES
+                                + " bytes; use chunks with fewer rows");
+            }
+        }
+        return new LabelList(offsets, text.toByteArray());
+    }
+
+    int countLabels() {
+        return offsets.length - 1;
+    }
+
+    long computeHash() {
+        long hash = 0;
+        for (int offset : offsets) {
+            hash = Hashes.combine(hash, offset);
+        }
+        for (byte value : text) {
+            hash = Hashes.combine(hash, value);
+        }
+        return hash;
+    }
+
+    private static ApiException createInvalid(int chunkIndex, int row, String problem) {
+        return new ApiException(ErrorCode.INVALID_REQUEST, "label " + row + " of chunk " + chunkIndex + " " + problem);
+    }
+}

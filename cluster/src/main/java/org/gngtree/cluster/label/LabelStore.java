@@ -1,0 +1,85 @@
+package org.gngtree.cluster.label;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobStore;
+
+/** The worker's side of labels: stores and replicates new label files, and reads labels from the local ones. */
+public final class LabelStore {
+    public static final RpcMethod<UploadRequest, DatasetCommands.StoredChunk> UPLOAD = RpcMethod.define(
+            "labels.upload",
+            RpcMethod.Purpose.REPLICATION,
+            RpcMethod.LONG_TIMEOUT,
+            UploadRequest.class,
+            DatasetCommands.StoredChunk.class);
+    static final RpcMethod<ReadRequest, ReadReply> READ = RpcMethod.define(
+            "labels.read", RpcMethod.Purpose.QUERY, Duration.ofSeconds(30), ReadRequest.class, ReadReply.class);
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final BlobReplicator replicator;
+
+    public LabelStore(NodeContext node, BlobStore store, BlobReplicator replicator) {
+        this.node = node;
+        this.store = store;
+        this.replicator = replicator;
+    }
+
+    public void registerHandlers() {
+        node.rpc().registerHandler(UPLOAD, this::storeLabels);
+        node.rpc().registerHandler(READ, this::readLabels);
+    }
+
+    /** Stores labels on this worker and its peers. {@link DatasetCommands.AddChunks} records the result. */
+    public DatasetCommands.StoredChunk storeLabels(UploadRequest request) {
+        DatasetCommands.requireOpenImport(node.catalogClient().awaitRevision(request.revision()), request.importId());
+        LabelList labels = request.labels();
+        Blob blob;
+        try (BlobStore.TemporaryFile file =
+                store.createTemporaryFile(labels.text().length + (long) labels.offsets().length * Integer.BYTES)) {
+            blob = file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
+                String name = BlobNames.getLabelsName(request.importId(), request.chunkIndex(), labels.computeHash());
+                LabelFile.writeLabels(output, name, labels);
+                return name;
+            }));
+        }
+        return new DatasetCommands.StoredChunk(
+                request.chunkIndex(), labels.countLabels(), replicator.replicateLocalBlob(blob));
+    }
+
+    private ReadReply readLabels(ReadRequest request) {
+        List<LabelledRow> rows = new ArrayList<>();
+        for (FileRows fileRows : request.files()) {
+            store.readBlob(fileRows.blobName(), Scheduler.WorkClass.QUERY, source -> {
+                LabelFile file = new LabelFile(source, fileRows.blobName());
+                for (long id : fileRows.ids()) {
+                    rows.add(new LabelledRow(id, file.readLabel(Math.toIntExact(id - fileRows.firstId()))));
+                }
+                return true;
+            });
+        }
+        return new ReadReply(
+                rows.stream().mapToLong(LabelledRow::id).toArray(),
+                rows.stream().map(LabelledRow::label).toList());
+    }
+
+    /** The labels of a chunk of an import that is open at catalog revision {@code revision}. */
+    public record UploadRequest(long revision, long importId, int chunkIndex, LabelList labels) {}
+
+    /** Ascending row ids in the label file of the chunk that starts at {@code firstId}. */
+    record FileRows(String blobName, long firstId, long[] ids) {}
+
+    record ReadRequest(List<FileRows> files) {}
+
+    record ReadReply(long[] ids, List<String> labels) {}
+
+    private record LabelledRow(long id, String label) {}
+}
