@@ -1,6 +1,5 @@
 package org.gngtree.api;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +14,6 @@ public record Answer(
         double @Nullable [] squaredDistances,
         @Nullable List<String> labels,
         double elapsedSeconds) {
-    @JsonCreator
-    public Answer {}
 
     /** Creates an answer without labels. */
     public Answer(long version, long[] ids, double @Nullable [] squaredDistances, double elapsedSeconds) {

@@ -1,6 +1,5 @@
 package org.gngtree.cluster.catalog;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -73,8 +72,6 @@ public final class DatasetCommands {
     /** The rows or the labels of a chunk, durable on all their replicas. Only rows carry a {@code fileName}. */
     public record StoredChunk(
             int index, int rowCount, Blob blob, @Nullable String fileName) {
-        @JsonCreator
-        public StoredChunk {}
 
         public StoredChunk(int index, int rowCount, Blob blob) {
             this(index, rowCount, blob, null);
