@@ -1,7 +1,6 @@
 package org.gngtree.cli;
 
 import java.util.Map;
-import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cli.console.Console;
@@ -26,14 +25,7 @@ final class BuildCommands {
     @Command(name = "submit", description = "Queue a build of the dataset's current rows.")
     void submitBuild(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
-            @Mixin TreeOptions tree,
-            @Mixin PlanOptions plan,
-            @Option(
-                            names = "--partitions",
-                            paramLabel = "P",
-                            description = "The number of input slices; it does not affect the tree.")
-                    @Nullable
-                    Integer partitionCount,
+            @Mixin BuildOptions buildOptions,
             @Option(
                             names = "--idempotency-key",
                             paramLabel = "KEY",
@@ -44,8 +36,7 @@ final class BuildCommands {
             @Mixin ConnectionOptions connection)
             throws InterruptedException {
         try (GngTreeClient client = connection.createClient()) {
-            BuildRequest request = new BuildRequest(tree.seed, partitionCount, tree.leafSize, plan.toPlan());
-            printBuild(client, client.submitBuild(name, request, idempotencyKey), wait);
+            printBuild(client, client.submitBuild(name, buildOptions.createRequest(), idempotencyKey), wait);
         }
     }
 

@@ -14,6 +14,7 @@ import org.gngtree.client.GngTreeClient;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.VectorFiles;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,6 +88,25 @@ final class DatasetCommands {
         try (GngTreeClient client = connection.createClient()) {
             client.deleteDataset(name);
             console.printResult(Map.of("deleted", name));
+        }
+    }
+
+    @Command(name = "files", description = "List the imported files with their id ranges.")
+    void listFiles(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(Map.of("files", client.listFiles(name)));
+        }
+    }
+
+    @Command(name = "remove-file", description = "Omit an imported file from later builds. Other ids are unchanged.")
+    void removeFile(
+            @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
+            @ArgGroup(multiplicity = "1") FileSelector file,
+            @Mixin ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            console.printResult(client.removeFile(name, file.resolveFileId(client, name)));
         }
     }
 

@@ -55,6 +55,7 @@ public final class Main {
                 .addSubcommand(new ClusterCommands(console))
                 .addSubcommand(new DatasetCommands(console))
                 .addSubcommand(new BuildCommands(console))
+                .addSubcommand(new ScheduleCommands(console))
                 .addSubcommand(new QueryCommand.Search(console))
                 .addSubcommand(new QueryCommand.Scan(console))
                 .addSubcommand(new VerifyCommand(console))

@@ -36,7 +36,7 @@ public final class Console {
     }
 
     public void printJsonLine(Object result) {
-        printLine(ApiJson.MAPPER.writeValueAsString(result));
+        printLine(TextFormatter.escapeControlCharacters(ApiJson.MAPPER.writeValueAsString(result)));
     }
 
     public void printMessage(String message) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -13,7 +14,17 @@ import tools.jackson.databind.JsonNode;
 final class TextFormatter {
     private static final String COLUMN_GAP = "  ";
 
+    /** Characters that a terminal interprets, or that some readers treat as the end of a line. */
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\x00-\\x1F\\x7F-\\x9F\\x{2028}\\x{2029}]");
+
     private TextFormatter() {}
+
+    /** Replaces control characters by their JSON escapes, so that the result of compact JSON is equivalent JSON. */
+    static String escapeControlCharacters(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
+    }
 
     /** Tables have the given columns, or every field of their first row if {@code tableColumns} is empty. */
     static String formatObject(JsonNode object, List<String> tableColumns) {
@@ -65,6 +76,8 @@ final class TextFormatter {
                             formatValue(element.isObject() ? element.iterator().next() : element))
                     .collect(Collectors.joining(","));
         }
-        return value.isFloatingPointNumber() ? String.format(Locale.ROOT, "%.4g", value.asDouble()) : value.asString();
+        return value.isFloatingPointNumber()
+                ? String.format(Locale.ROOT, "%.4g", value.asDouble())
+                : escapeControlCharacters(value.asString());
     }
 }

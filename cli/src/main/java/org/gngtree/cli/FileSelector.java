@@ -1,0 +1,38 @@
+package org.gngtree.cli;
+
+import java.util.List;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.cli.console.CommandFailure;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Selects one imported file of a dataset. The two options exclude each other. */
+final class FileSelector {
+    @Option(names = "--id", paramLabel = "ID", description = "The file's id in 'dataset files'.")
+    @Nullable
+    Long id;
+
+    @Option(names = "--file", paramLabel = "FILE", description = "The file's name in 'dataset files'.")
+    @Nullable
+    String name;
+
+    long resolveFileId(ClusterApi client, String dataset) {
+        if (id != null) {
+            return id;
+        }
+        List<Long> ids = client.listFiles(dataset).stream()
+                .filter(file -> !file.removed() && file.name().equals(name))
+                .map(ImportedFile::id)
+                .toList();
+        if (ids.isEmpty()) {
+            throw new CommandFailure(
+                    "dataset %s has no file '%s'; 'dataset files' lists the names".formatted(dataset, name));
+        }
+        if (ids.size() > 1) {
+            throw new CommandFailure(
+                    "the files with ids %s are all named '%s'; select one with --id".formatted(ids, name));
+        }
+        return ids.getFirst();
+    }
+}
