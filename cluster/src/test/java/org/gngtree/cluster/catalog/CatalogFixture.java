@@ -1,0 +1,82 @@
+package org.gngtree.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.jspecify.annotations.Nullable;
+
+/** Drives dataset "d" through a state machine with encoded commands. Every chunk has ten rows. */
+final class CatalogFixture {
+    private final CatalogStateMachine stateMachine = new CatalogStateMachine();
+    private int keyCount;
+
+    Catalog getCatalog() {
+        return stateMachine.getCatalog();
+    }
+
+    String createKey() {
+        return "key-" + keyCount++;
+    }
+
+    long applyCommand(Command command) {
+        return CommandResult.CODEC
+                .decoder()
+                .apply(stateMachine.applyCommand(1, new LogEntry(1, command).toBytes()))
+                .requireValue();
+    }
+
+    long beginImport() {
+        return applyCommand(new DatasetCommands.BeginImport(createKey(), "", "d", 4, 100));
+    }
+
+    void addBlob(long importId, int chunkIndex, String blobName, @Nullable String fileName) {
+        applyCommand(new DatasetCommands.AddChunks(
+                importId, List.of(new DatasetCommands.StoredChunk(chunkIndex, 10, createBlob(blobName), fileName))));
+    }
+
+    /** Imports one chunk per element of {@code fileNames}. */
+    void importFiles(boolean labelled, String... fileNames) {
+        long importId = beginImport();
+        for (int index = 0; index < fileNames.length; index++) {
+            addBlob(importId, index, BlobNames.getChunkName(importId, index, 0), fileNames[index]);
+            if (labelled) {
+                addBlob(importId, index, BlobNames.getLabelsName(importId, index, 0), null);
+            }
+        }
+        applyCommand(new DatasetCommands.CommitImport(importId, fileNames.length));
+    }
+
+    long submitBuild() {
+        return applyCommand(
+                BuildCommands.SubmitBuild.fromRequest(createKey(), "d", new BuildRequest(null, null, null), 0));
+    }
+
+    void publishBuild(long buildId) {
+        applyCommand(new BuildCommands.PublishVersion(
+                buildId, "digest", createBlob(BlobNames.getManifestName(buildId)), List.of()));
+        finishBuild(buildId, BuildState.COMMITTED);
+    }
+
+    long commitBuild() {
+        long buildId = submitBuild();
+        publishBuild(buildId);
+        return buildId;
+    }
+
+    void finishBuild(long buildId, BuildState state) {
+        applyCommand(new BuildCommands.FinishBuild(buildId, state, Build.Outcome.createUncommitted(null)));
+    }
+
+    /** Checks that a snapshot restores the whole catalog. */
+    void checkSnapshot() {
+        CatalogStateMachine restored = new CatalogStateMachine();
+        restored.restoreSnapshot(stateMachine.createSnapshot());
+        assertThat(restored.getCatalog()).isEqualTo(getCatalog());
+    }
+
+    private static Blob createBlob(String name) {
+        return new Blob(name, 1, 0, List.of(), 0);
+    }
+}
