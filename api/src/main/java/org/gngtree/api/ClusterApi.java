@@ -85,6 +85,12 @@ public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/query}: searches the index. Needs no coordinator. */
     Answer runQuery(String dataset, QueryRequest request);
 
+    /** {@code POST /v1/datasets/{name}/query-batch}: returns {@code {"answers": [...]}}, all of one version. */
+    List<Answer> runQueryBatch(String dataset, QueryBatchRequest request);
+
+    /** {@code GET /v1/datasets/{name}/rows/{id}}: reads a row from the stored input. Needs no coordinator. */
+    StoredRow getRow(String dataset, long id);
+
     /** {@code POST /v1/datasets/{name}/scan}: answers by a full scan of the version's input, without the index. */
     Answer runScan(String dataset, QueryRequest request);
 

@@ -18,9 +18,11 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.NodeStatus;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.ScheduleStatus;
+import org.gngtree.api.StoredRow;
 import org.gngtree.api.VerifyReport;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,8 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     private record FileList(List<ImportedFile> files) {}
 
     private record ScheduleList(List<ScheduleStatus> schedules) {}
+
+    private record AnswerList(List<Answer> answers) {}
 
     public GngTreeClient(ClientOptions options) {
         sender = new HttpSender(options);
@@ -191,6 +195,17 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     @Override
     public Answer runQuery(String dataset, QueryRequest request) {
         return fetchRecord(createDatasetCall("POST", dataset, "/query").withJson(request), Answer.class);
+    }
+
+    @Override
+    public List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
+        return fetchRecord(createDatasetCall("POST", dataset, "/query-batch").withJson(request), AnswerList.class)
+                .answers();
+    }
+
+    @Override
+    public StoredRow getRow(String dataset, long id) {
+        return fetchRecord(createDatasetCall("GET", dataset, "/rows/" + id), StoredRow.class);
     }
 
     @Override

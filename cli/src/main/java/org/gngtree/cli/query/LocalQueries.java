@@ -2,18 +2,16 @@ package org.gngtree.cli.query;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
-import org.gngtree.api.QueryRequest;
 import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.local.LocalIndex;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the queries of a file in this process, with the validation and the limits of a cluster. */
 public final class LocalQueries {
@@ -60,43 +58,11 @@ public final class LocalQueries {
     private static List<Query> translateQueries(List<QueryFile.Line> lines, int dimension) {
         return lines.stream()
                 .map(line -> line.applyAction(request -> {
-                    Query query = translateRequest(request);
+                    Query query = QueryParser.parseQuery(request);
                     query.checkDimension(dimension);
                     return query;
                 }))
                 .toList();
-    }
-
-    /** Without a limit, a range query asks for one hit more than an answer may hold. */
-    private static Query translateRequest(QueryRequest request) {
-        long afterId = Objects.requireNonNullElse(request.afterId(), -1L);
-        int limit = Objects.requireNonNullElse(request.limit(), Query.MAX_HIT_COUNT + 1);
-        String type = checkPresent("type", request.type());
-        return switch (type) {
-            case "knn" -> new Query.Knn(toFloats("vector", request.vector()), checkPresent("k", request.k()));
-            case "radius" ->
-                new Query.Radius(
-                        toFloats("vector", request.vector()), checkPresent("radius", request.radius()), afterId, limit);
-            case "box" ->
-                new Query.Box(toFloats("lower", request.lower()), toFloats("upper", request.upper()), afterId, limit);
-            default -> throw new IllegalArgumentException("type must be knn, radius or box, got '" + type + "'");
-        };
-    }
-
-    private static float[] toFloats(String field, double @Nullable [] coordinates) {
-        double[] values = checkPresent(field, coordinates);
-        float[] floats = new float[values.length];
-        for (int axis = 0; axis < values.length; axis++) {
-            floats[axis] = (float) values[axis];
-        }
-        return floats;
-    }
-
-    private static <T> T checkPresent(String field, @Nullable T value) {
-        if (value == null) {
-            throw new IllegalArgumentException("field '" + field + "' is required");
-        }
-        return value;
     }
 
     private static Answer createAnswer(QueryFile.Line line, Hits hits, long elapsedNanos) {

@@ -17,9 +17,11 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.NodeStatus;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.ScheduleStatus;
+import org.gngtree.api.StoredRow;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
@@ -211,6 +213,16 @@ final class NodeApi implements ClusterApi {
     @Override
     public Answer runQuery(String dataset, QueryRequest request) {
         return queries.runQuery(dataset, request);
+    }
+
+    @Override
+    public List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
+        return queries.runQueryBatch(dataset, request);
+    }
+
+    @Override
+    public StoredRow getRow(String dataset, long id) {
+        return queries.getRow(dataset, id);
     }
 
     @Override

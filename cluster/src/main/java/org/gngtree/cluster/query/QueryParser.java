@@ -1,20 +1,23 @@
 package org.gngtree.cluster.query;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a {@link QueryRequest} and converts it to a {@link Query}. */
-final class QueryParser {
+public final class QueryParser {
     private QueryParser() {}
 
     /** Returns the query. Without a limit, a range query asks for one hit more than an answer may hold. */
-    static Query parseQuery(QueryRequest request) {
+    public static Query parseQuery(QueryRequest request) {
         String type = Arguments.checkPresent("type", request.type());
         if (request.version() != null && request.minVersion() != null) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "give either 'version' or 'min_version', not both");
@@ -51,6 +54,23 @@ final class QueryParser {
             }
             default -> throw new IllegalArgumentException("type must be knn, radius or box, got '" + type + "'");
         });
+    }
+
+    /** Returns the queries of a batch, each with the version fields of the batch. */
+    static List<QueryRequest> checkBatch(QueryBatchRequest batch) {
+        List<QueryRequest> queries = Arguments.checkPresent("queries", batch.queries());
+        Arguments.checkRange("the length of 'queries'", queries.size(), 1, QueryBatchRequest.MAX_QUERY_COUNT);
+        List<QueryRequest> checked = new ArrayList<>();
+        for (QueryRequest query : queries) {
+            String name = "queries[" + checked.size() + "]";
+            Arguments.checkPresent(name, query);
+            if (query.version() != null || query.minVersion() != null) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST, name + ": 'version' and 'min_version' belong to the batch");
+            }
+            checked.add(query.withVersion(batch.version()).withMinVersion(batch.minVersion()));
+        }
+        return checked;
     }
 
     private static void rejectFields(String type, String names, @Nullable Object... values) {

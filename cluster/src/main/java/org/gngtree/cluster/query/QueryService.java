@@ -12,7 +12,9 @@ import java.util.function.BiFunction;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -38,7 +40,7 @@ import org.gngtree.core.search.ShardBound;
 public final class QueryService {
     static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final HedgePolicy SEARCH_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
+    static final HedgePolicy SEARCH_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
 
     private final NodeContext node;
     private final ManifestCache manifests;
@@ -60,6 +62,25 @@ public final class QueryService {
                     ErrorCode.UNAVAILABLE, "the query timed out after " + QUERY_TIMEOUT.toSeconds() + " s");
         }
         return Tasks.joinUnwrapped(answer);
+    }
+
+    /** Answers all queries from the index of one version. */
+    public List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
+        List<QueryRequest> queries = QueryParser.checkBatch(request);
+        long version = node.catalogClient()
+                .lookUp(catalog -> pinVersion(catalog, dataset, queries.getFirst()))
+                .version()
+                .number();
+        return node.tasks()
+                .mapParallel(
+                        queries,
+                        queries.size(),
+                        query -> runQuery(dataset, query.withMinVersion(null).withVersion(version)));
+    }
+
+    /** Reads a row from a replica of its chunk. */
+    public StoredRow getRow(String dataset, long id) {
+        return new RowFetcher(node).fetchRow(dataset, id);
     }
 
     /** Answers by scanning the input of the version. */

@@ -30,6 +30,7 @@ public final class SearchService {
     public void registerHandlers() {
         node.rpc().registerHandler(SEARCH, this::searchShards);
         node.rpc().registerHandler(SCAN, this::scanChunks);
+        RowFetcher.registerHandler(node, store);
     }
 
     private byte[] searchShards(SearchRequest request) {

@@ -9,6 +9,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
 
@@ -123,6 +124,19 @@ final class ApiRoutes {
                                 "POST /v1/datasets/{name}/query",
                                 request ->
                                         api.runQuery(request.getString("name"), request.readJson(QueryRequest.class)))
+                        .withQueryRole()
+                        .withLoadClass(Route.LoadClass.QUERY),
+                Route.createJson(
+                                "POST /v1/datasets/{name}/query-batch",
+                                request -> Map.of(
+                                        "answers",
+                                        api.runQueryBatch(
+                                                request.getString("name"), request.readJson(QueryBatchRequest.class))))
+                        .withQueryRole()
+                        .withLoadClass(Route.LoadClass.QUERY),
+                Route.createJson(
+                                "GET /v1/datasets/{name}/rows/{id}",
+                                request -> api.getRow(request.getString("name"), request.getLong("id")))
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(

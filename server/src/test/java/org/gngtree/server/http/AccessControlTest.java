@@ -20,8 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AccessControlTest {
-    private static final Set<String> QUERY_ROLE_ROUTES =
-            Set.of("POST /v1/datasets/1/query", "GET /v1/datasets", "GET /v1/datasets/1", "GET /v1/node");
+    private static final Set<String> QUERY_ROLE_ROUTES = Set.of(
+            "POST /v1/datasets/1/query",
+            "POST /v1/datasets/1/query-batch",
+            "GET /v1/datasets/1/rows/1",
+            "GET /v1/datasets",
+            "GET /v1/datasets/1",
+            "GET /v1/node");
 
     @Test
     void enforcesTokenRolesOnEveryRouteOverHttps(@TempDir Path directory) throws Exception {

@@ -65,6 +65,8 @@ class ApiRoutesTest {
                     GET /v1/builds | '' | 200 | listBuilds
                     POST /v1/builds/5/cancel | '' | 200 | cancelBuild[5]
                     POST /v1/datasets/d/query | {"type":"knn","vector":[1],"min_version":2} | 200 | runQuery["d",{"type":"knn","vector":[1.0],"min_version":2}]
+                    POST /v1/datasets/d/query-batch | {"queries":[{"k":1}],"version":2} | 200 | runQueryBatch["d",{"queries":[{"k":1}],"version":2}]
+                    GET /v1/datasets/d/rows/7 | '' | 200 | getRow["d",7]
                     POST /v1/datasets/d/scan | {"type":"box"} | 200 | runScan["d",{"type":"box"}]
                     POST /v1/datasets/d/verify | '' | 200 | verifyVersion["d",null]
                     POST /v1/datasets/d/verify?version=2 | '' | 200 | verifyVersion["d",2]

@@ -1,0 +1,66 @@
+package org.gngtree.cluster.query;
+
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.StoredRow;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.shard.ChunkFile;
+
+/** Reads single rows by id from the chunks of a dataset, so a row is available before any version indexes it. */
+final class RowFetcher {
+    private static final RpcMethod<RowRequest, StoredRow> READ_ROW = RpcMethod.define(
+            "query.row", RpcMethod.Purpose.QUERY, QueryService.QUERY_TIMEOUT, RowRequest.class, StoredRow.class);
+
+    private final NodeContext node;
+
+    RowFetcher(NodeContext node) {
+        this.node = node;
+    }
+
+    static void registerHandler(NodeContext node, BlobStore store) {
+        node.rpc().registerHandler(READ_ROW, request -> readRow(store, request));
+    }
+
+    StoredRow fetchRow(String dataset, long id) {
+        RowLocation location = node.catalogClient().lookUp(catalog -> locateRow(catalog, dataset, id));
+        Scatter<RowRequest, StoredRow> scatter = new Scatter<>(
+                node.scheduler(),
+                QueryService.SEARCH_HEDGE,
+                _ -> node.peers().orderByHealth(location.replicas()),
+                (worker, requests) -> node.peers().callNode(worker, READ_ROW, requests.getFirst()));
+        return scatter.collectReplies(List.of(location.request())).getFirst();
+    }
+
+    private static RowLocation locateRow(Catalog catalog, String name, long id) {
+        Chunk chunk = catalog.requireDataset(name).input().files().stream()
+                .flatMap(file -> file.chunks().stream())
+                .filter(candidate -> id >= candidate.firstId() && id - candidate.firstId() < candidate.rowCount())
+                .findFirst()
+                .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "dataset '" + name + "' has no row " + id));
+        return new RowLocation(
+                new RowRequest(chunk, id), catalog.requireBlob(chunk.blobName()).replicas());
+    }
+
+    private static StoredRow readRow(BlobStore store, RowRequest request) {
+        Chunk chunk = request.chunk();
+        return store.readBlob(chunk.blobName(), Scheduler.WorkClass.DISK, source -> {
+            int row = Math.toIntExact(request.id() - chunk.firstId());
+            return new StoredRow(
+                    request.id(),
+                    ChunkFile.open(source, chunk.blobName())
+                            .readRows(row, 1, request.id())
+                            .getValues());
+        });
+    }
+
+    private record RowRequest(Chunk chunk, long id) {}
+
+    private record RowLocation(RowRequest request, List<String> replicas) {}
+}
