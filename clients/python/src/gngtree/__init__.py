@@ -1,0 +1,23 @@
+"""Client for gngtree, a distributed cluster tree with exact vector search."""
+
+from ._client import Client
+from ._dataset import Dataset
+from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
+from ._records import Build, DatasetStatus, ImportedFile, Version
+from ._results import Hits, Neighbors
+
+__all__ = [
+    "ApiError",
+    "Build",
+    "BuildError",
+    "Client",
+    "Dataset",
+    "DatasetStatus",
+    "GngTreeError",
+    "Hits",
+    "ImportedFile",
+    "Neighbors",
+    "NotFoundError",
+    "UnavailableError",
+    "Version",
+]

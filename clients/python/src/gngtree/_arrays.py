@@ -1,0 +1,34 @@
+"""Validation of the caller's arrays."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+
+def check_array(name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[Any]:
+    """Returns `values` as an array of real numbers. An array or a memory map is not copied."""
+    array = np.asarray(values)
+    if array.dtype.kind not in "biuf":
+        raise TypeError(f"{name} must hold real numbers, got dtype {array.dtype}")
+    if array.ndim not in allowed_axis_counts or array.shape[-1] == 0:
+        shapes = " or ".join(("(dimension,)", "(count, dimension)")[count - 1] for count in allowed_axis_counts)
+        raise ValueError(f"{name} must have shape {shapes} with dimension >= 1, got {array.shape}")
+    return array
+
+
+def round_to_float32(name: str, array: NDArray[Any], first_row: int = 0) -> NDArray[np.float32]:
+    """Returns finite little-endian float32 values. An error names the index, with `first_row` added on axis 0."""
+    with np.errstate(over="ignore"):
+        rounded: NDArray[np.float32] = array.astype("<f4", copy=False)
+    finite = np.isfinite(rounded)
+    if not finite.all():
+        index = np.unravel_index(finite.argmin(), finite.shape)
+        position = ", ".join(str(axis_index) for axis_index in (index[0] + first_row, *index[1:]))
+        raise ValueError(f"{name}[{position}] is {array[index]}; every value must be finite in float32")
+    return rounded
+
+
+def encode_vector(name: str, values: ArrayLike) -> list[float]:
+    coordinates: list[float] = round_to_float32(name, check_array(name, values, 1)).tolist()
+    return coordinates

@@ -1,0 +1,108 @@
+"""The connection to a cluster, and the operations that concern no single dataset."""
+
+import os
+import time
+from collections.abc import Callable, Sequence
+
+from ._dataset import Dataset
+from ._errors import BuildError
+from ._failover import FailoverCaller
+from ._http import HttpSender
+from ._records import Build, DatasetStatus, parse_build, parse_dataset_status
+from ._request import Request
+
+_BUILD_POLL_INTERVAL_SECONDS = 0.25
+
+
+class Client:
+    """A thread-safe client that fails over between the nodes of a cluster.
+
+    A request that gets a 503 or no reply is repeated at the next endpoint. All attempts of a write share one
+    idempotency key, so it takes effect once.
+
+    Args:
+        endpoints: Base URLs of any nodes, as a sequence or separated by commas. Default: GNGTREE_ENDPOINT.
+        token: The contents of admin.token or query.token. Default: GNGTREE_TOKEN.
+        ca_certificate: The path of the cluster's ca.pem. Default: GNGTREE_CA_CERTIFICATE.
+        request_timeout: Seconds that one attempt may take.
+        failover_timeout: Seconds that a node may answer neither the request nor a liveness probe.
+        retry_timeout: Seconds after its first failure during which a request is retried; 0 makes one attempt.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_certificate: str | os.PathLike[str] | None = None,
+        request_timeout: float = 120,
+        failover_timeout: float = 2,
+        retry_timeout: float = 60,
+    ) -> None:
+        if endpoints is None:
+            endpoints = os.environ.get("GNGTREE_ENDPOINT")
+        if not endpoints:
+            raise ValueError("pass at least one endpoint, or set GNGTREE_ENDPOINT")
+        if not (request_timeout > 0 and failover_timeout > 0 and retry_timeout >= 0):
+            raise ValueError(
+                "request_timeout and failover_timeout must be positive and retry_timeout must not be negative, "
+                f"got {request_timeout}, {failover_timeout} and {retry_timeout}"
+            )
+        self._sender = HttpSender(
+            (token or os.environ.get("GNGTREE_TOKEN", "")).strip() or None,
+            ca_certificate or os.environ.get("GNGTREE_CA_CERTIFICATE") or None,
+            request_timeout,
+        )
+        endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._caller = FailoverCaller(endpoint_list, self._sender, failover_timeout, retry_timeout)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._sender.close()
+
+    def get_dataset(self, name: str) -> Dataset:
+        """Returns a handle without sending a request. The first import creates the dataset."""
+        return Dataset(self._caller, name)
+
+    def list_datasets(self) -> list[DatasetStatus]:
+        reply = self._caller.execute_request(Request("GET", "/datasets"))
+        return [parse_dataset_status(dataset) for dataset in reply["datasets"]]
+
+    def get_build(self, build_id: int) -> Build:
+        return parse_build(self._caller.execute_request(Request("GET", f"/builds/{build_id:d}")))
+
+    def list_builds(self) -> list[Build]:
+        """Returns the builds of all datasets in submission order."""
+        return [parse_build(build) for build in self._caller.execute_request(Request("GET", "/builds"))["builds"]]
+
+    def cancel_build(self, build_id: int) -> Build:
+        return parse_build(self._caller.execute_request(Request("POST", f"/builds/{build_id:d}/cancel")))
+
+    def wait_for_build(
+        self, build_id: int, *, timeout: float | None = None, on_progress: Callable[[Build], object] | None = None
+    ) -> Build:
+        """Returns the build once it has committed. `on_progress` receives every status that was polled.
+
+        Raises:
+            BuildError: The build failed or was cancelled.
+            TimeoutError: `timeout` seconds have passed. The build continues.
+        """
+        start_time = time.monotonic()
+        while True:
+            build = self.get_build(build_id)
+            if on_progress is not None:
+                on_progress(build)
+            if build.state == "committed":
+                return build
+            if build.state in ("failed", "cancelled"):
+                raise BuildError(build)
+            if timeout is not None and time.monotonic() - start_time >= timeout:
+                reason = f": {build.waiting_reason}" if build.waiting_reason else ""
+                raise TimeoutError(f"build {build_id} is still {build.state} after {timeout} s{reason}")
+            time.sleep(_BUILD_POLL_INTERVAL_SECONDS)

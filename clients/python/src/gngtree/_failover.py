@@ -1,0 +1,82 @@
+"""Retries of a request across the nodes of a cluster."""
+
+import random
+import time
+from collections.abc import Sequence
+from urllib.parse import urlsplit
+
+from ._errors import UnavailableError
+from ._http import ConnectionFailedError, HttpSender, NoReplyError
+from ._records import JsonObject
+from ._request import Request
+
+_INITIAL_BACKOFF_SECONDS = 0.05
+_MAX_BACKOFF_DOUBLINGS = 5
+
+# The failover timeout doubles each round, up to this often, so that a request completes when all nodes are slow.
+_MAX_TIMEOUT_DOUBLINGS = 3
+
+
+class FailoverCaller:
+    """Sends requests to one endpoint until it fails, and then to the next. Thread-safe.
+
+    A delay with exponential backoff follows each round over the endpoints.
+    """
+
+    def __init__(
+        self, endpoints: Sequence[str], sender: HttpSender, failover_timeout: float, retry_timeout: float
+    ) -> None:
+        self._endpoints = [_parse_endpoint(endpoint) for endpoint in endpoints]
+        self._sender = sender
+        self._failover_timeout = failover_timeout
+        self._retry_timeout = retry_timeout
+        self._current_index = 0
+        # Until a node has accepted a connection, refusals by all endpoints mean wrong settings rather than a restart.
+        self._cluster_reached = False
+
+    def execute_request(self, request: Request, endpoint_offset: int = 0) -> JsonObject:
+        """Returns the first successful reply, starting `endpoint_offset` endpoints after the current one."""
+        endpoint_count = len(self._endpoints)
+        first_index = self._current_index + endpoint_offset
+        reported_error: UnavailableError | None = None
+        deadline = 0.0
+        round_index = 0
+        while True:
+            failover_timeout = self._failover_timeout * 2 ** min(round_index, _MAX_TIMEOUT_DOUBLINGS)
+            for step in range(endpoint_count):
+                index = (first_index + step) % endpoint_count
+                try:
+                    reply = self._sender.send_request(self._endpoints[index], request, failover_timeout)
+                except UnavailableError as error:
+                    if not isinstance(error, ConnectionFailedError):
+                        self._cluster_reached = True
+                    if self._current_index == index:
+                        self._current_index = (index + 1) % endpoint_count
+                    if reported_error is None:
+                        deadline = time.monotonic() + self._retry_timeout
+                    # A node's own explanation takes precedence over another node's missing reply.
+                    if not isinstance(error, NoReplyError) or isinstance(reported_error, NoReplyError | None):
+                        reported_error = error
+                    all_refused = step == endpoint_count - 1 and not self._cluster_reached
+                    if all_refused or time.monotonic() >= deadline:
+                        raise reported_error from reported_error.__cause__
+                else:
+                    self._cluster_reached = True
+                    return reply
+            time.sleep(
+                _INITIAL_BACKOFF_SECONDS * 2 ** min(round_index, _MAX_BACKOFF_DOUBLINGS) * random.uniform(0.5, 1)
+            )
+            round_index += 1
+
+
+def _parse_endpoint(text: str) -> str:
+    endpoint = text.strip().rstrip("/")
+    problem = f"an endpoint must be a URL such as http://HOST:PORT or https://HOST:PORT, got {text!r}"
+    try:
+        url = urlsplit(endpoint)
+        port = url.port
+    except ValueError as error:
+        raise ValueError(problem) from error
+    if url.scheme not in ("http", "https") or not url.hostname or port == 0 or url.query or url.fragment:
+        raise ValueError(problem)
+    return endpoint

@@ -1,0 +1,121 @@
+"""One attempt of a request at one node."""
+
+import json
+import os
+import re
+import ssl
+import threading
+import time
+from concurrent.futures import Future, wait
+
+import urllib3
+
+from ._errors import ApiError, NotFoundError, UnavailableError
+from ._records import JsonObject
+from ._request import Request
+
+_MAX_IDLE_CONNECTIONS_PER_NODE = 16
+
+# The share of the failover timeout that passes before each liveness probe.
+_PROBE_DELAY_SHARE = 0.25
+
+
+class NoReplyError(UnavailableError):
+    """The node sent no complete reply."""
+
+
+class ConnectionFailedError(NoReplyError):
+    """The connection was refused, or the host name was not resolved."""
+
+
+_LIVENESS_PROBE = Request("GET", "/node")
+
+
+class HttpSender:
+    """Sends requests over pooled connections. Thread-safe.
+
+    The kernel of a paused node still accepts connections, and a healthy node may need minutes for a request. To tell
+    the two apart, the exchange runs in a daemon thread while the calling thread probes the node.
+    """
+
+    def __init__(
+        self, token: str | None, ca_certificate: str | os.PathLike[str] | None, request_timeout: float
+    ) -> None:
+        if token is not None and not re.fullmatch(r"[!-~]+", token):
+            raise ValueError("token must consist of printable ASCII characters without spaces")
+        self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+        self._request_timeout = request_timeout
+        try:
+            tls_context = ssl.create_default_context(cafile=ca_certificate)
+        except OSError as error:
+            raise ValueError(f"ca_certificate '{ca_certificate}' is not a readable PEM file: {error}") from error
+        self._pools = urllib3.PoolManager(maxsize=_MAX_IDLE_CONNECTIONS_PER_NODE, ssl_context=tls_context)
+
+    def send_request(self, endpoint: str, request: Request, failover_timeout: float) -> JsonObject:
+        """Returns the reply's JSON body, waiting for as long as the node answers probes within `failover_timeout`."""
+        deadline = time.monotonic() + self._request_timeout
+        response = self._start_exchange(endpoint, request, self._request_timeout)
+        probe_delay = failover_timeout * _PROBE_DELAY_SHARE
+        while not wait([response], probe_delay).done:
+            if time.monotonic() > deadline:
+                raise NoReplyError("unavailable", f"{endpoint}: no reply within {self._request_timeout} s")
+            probe = self._start_exchange(endpoint, _LIVENESS_PROBE, failover_timeout)
+            probe_deadline = time.monotonic() + failover_timeout - probe_delay
+            wait([response, probe], failover_timeout - probe_delay, return_when="FIRST_COMPLETED")
+            probe_answered = probe.done() and probe.exception() is None
+            if not probe_answered and not wait([response], max(0, probe_deadline - time.monotonic())).done:
+                raise NoReplyError("unavailable", f"{endpoint}: no reply to a probe within {failover_timeout} s")
+        try:
+            status, body = response.result()
+        except urllib3.exceptions.HTTPError as error:
+            raise _convert_failure(endpoint, error) from error
+        return _parse_reply(endpoint, status, body)
+
+    def close(self) -> None:
+        self._pools.clear()
+
+    def _start_exchange(self, endpoint: str, request: Request, timeout: float) -> Future[tuple[int, bytes]]:
+        result: Future[tuple[int, bytes]] = Future()
+
+        def run_exchange() -> None:
+            try:
+                response = self._pools.request(
+                    request.method,
+                    f"{endpoint}/v1{request.path}",
+                    body=request.body,
+                    headers=self._headers | request.headers,
+                    timeout=timeout,
+                    retries=False,
+                    redirect=False,
+                )
+                result.set_result((response.status, response.data))
+            except Exception as error:
+                result.set_exception(error)
+
+        threading.Thread(target=run_exchange, name="gngtree-request", daemon=True).start()
+        return result
+
+
+def _convert_failure(endpoint: str, error: urllib3.exceptions.HTTPError) -> ApiError:
+    if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
+        return ApiError("unauthenticated", f"{endpoint}: {error}; set ca_certificate to the cluster's ca.pem")
+    if isinstance(error, urllib3.exceptions.NewConnectionError):
+        return ConnectionFailedError("unavailable", f"{endpoint}: cannot connect: {error.__context__}")
+    return NoReplyError("unavailable", f"{endpoint}: {error}")
+
+
+def _parse_reply(endpoint: str, status: int, body: bytes) -> JsonObject:
+    try:
+        reply = json.loads(body or b"{}")
+    except ValueError:
+        reply = None
+    if isinstance(reply, dict) and status // 100 == 2:
+        return reply
+    if isinstance(reply, dict) and "code" in reply and "detail" in reply:
+        error_type = {404: NotFoundError, 503: UnavailableError}.get(status, ApiError)
+        raise error_type(reply["code"], reply["detail"])
+    detail = f"{endpoint}: the reply with HTTP status {status} is not from a gngtree node"
+    # A proxy in front of a node reports the node's failure with these statuses.
+    if status in (502, 503, 504):
+        raise NoReplyError("unavailable", detail)
+    raise ApiError("internal", detail)

@@ -1,0 +1,92 @@
+"""The import of an array: open, upload chunks in parallel, commit."""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, NamedTuple
+from urllib.parse import quote
+
+from numpy.typing import NDArray
+
+from ._arrays import round_to_float32
+from ._errors import ApiError
+from ._failover import FailoverCaller
+from ._records import DatasetStatus, parse_dataset_status
+from ._request import Request, create_idempotency_header, encode_json
+
+LabelSequence = Sequence[str] | NDArray[Any]
+
+_PARALLEL_UPLOAD_COUNT = 4
+_MAX_LABELS_BODY_BYTES = 32 << 20
+
+
+class _Chunk(NamedTuple):
+    rows_body: bytes
+    labels_body: bytes | None
+
+
+def import_rows(
+    caller: FailoverCaller, dataset_path: str, rows: NDArray[Any], labels: LabelSequence | None, file_name: str | None
+) -> DatasetStatus:
+    """Appends all rows or none, with at most five chunks of up to 32 MiB and their labels in memory."""
+    if isinstance(labels, str):
+        raise TypeError("labels must hold one string per row, got a single string")
+    if labels is not None and len(labels) != len(rows):
+        raise ValueError(f"got {len(labels)} labels for {len(rows)} rows")
+    body = encode_json({"dimension": rows.shape[1], "expected_row_count": len(rows)})
+    session = caller.execute_request(Request("POST", f"{dataset_path}/imports", body, create_idempotency_header(None)))
+    import_path = f"/imports/{session['id']}"
+    try:
+        chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"])
+        chunk_count = _upload_chunks(caller, import_path, chunks, file_name)
+        return parse_dataset_status(
+            caller.execute_request(Request("POST", f"{import_path}/commit?chunk_count={chunk_count}"))
+        )
+    except BaseException:
+        # If the abort fails too, the cluster discards the import once it has been idle for six hours.
+        with suppress(ApiError):
+            caller.execute_request(Request("DELETE", import_path))
+        raise
+
+
+def _split_into_chunks(rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int) -> Iterator[_Chunk]:
+    start = 0
+    while start < len(rows):
+        end = start + chunk_row_count
+        labels_body = None if labels is None else _encode_labels(labels[start:end], start)
+        if labels_body is not None and len(labels_body) > _MAX_LABELS_BODY_BYTES and chunk_row_count > 1:
+            chunk_row_count = min(chunk_row_count, len(rows) - start + 1) // 2
+            continue
+        yield _Chunk(round_to_float32("rows", rows[start:end], start).tobytes(), labels_body)
+        start = end
+
+
+def _encode_labels(labels: LabelSequence, first_row: int) -> bytes:
+    for row, label in enumerate(labels, first_row):
+        if not isinstance(label, str):
+            raise TypeError(f"labels[{row}] must be a string, got {label!r}")
+    return encode_json({"labels": list(labels)})
+
+
+def _upload_chunks(caller: FailoverCaller, import_path: str, chunks: Iterator[_Chunk], file_name: str | None) -> int:
+    """Returns the chunk count. Concurrent uploads go through different endpoints."""
+    query_string = "" if file_name is None else f"?file={quote(file_name, safe='')}"
+
+    def upload_chunk(index: int, chunk: _Chunk) -> None:
+        path, endpoint_offset = f"{import_path}/chunks/{index}", index % _PARALLEL_UPLOAD_COUNT
+        caller.execute_request(Request("PUT", path + query_string, chunk.rows_body), endpoint_offset)
+        if chunk.labels_body is not None:
+            caller.execute_request(Request("PUT", f"{path}/labels", chunk.labels_body), endpoint_offset)
+
+    chunk_count = 0
+    uploads: deque[Future[None]] = deque()
+    with ThreadPoolExecutor(_PARALLEL_UPLOAD_COUNT) as executor:
+        for chunk in chunks:
+            if len(uploads) == _PARALLEL_UPLOAD_COUNT:
+                uploads.popleft().result()
+            uploads.append(executor.submit(upload_chunk, chunk_count, chunk))
+            chunk_count += 1
+        for upload in uploads:
+            upload.result()
+    return chunk_count

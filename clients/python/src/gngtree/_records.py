@@ -1,0 +1,78 @@
+"""The status records of the HTTP API."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal
+
+JsonObject = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Version:
+    """A retained version of a dataset's index."""
+
+    version: int
+    build_id: int
+    row_count: int
+    tree_digest: str
+
+
+@dataclass(frozen=True)
+class DatasetStatus:
+    """A dataset. `row_count` includes rows that are not indexed yet, and the last of `versions` answers by default."""
+
+    name: str
+    dimension: int
+    row_count: int
+    retained_version_count: int
+    versions: tuple[Version, ...]
+
+
+@dataclass(frozen=True)
+class ImportedFile:
+    """The rows from `first_id` to `first_id + row_count - 1`. A `removed` file is kept only for older versions."""
+
+    id: int
+    name: str
+    first_id: int
+    row_count: int
+    labelled: bool
+    removed: bool
+
+
+@dataclass(frozen=True)
+class Build:
+    """The status of a build. `version` and the fields after it are set once it has committed."""
+
+    id: int
+    dataset: str
+    seed: int
+    leaf_size: int
+    row_count: int
+    state: Literal["queued", "running", "committed", "failed", "cancelled"]
+    progress: float
+    phase: str
+    waiting_reason: str | None = None
+    error: str | None = None
+    version: int | None = None
+    tree_digest: str | None = None
+    elapsed_seconds: float | None = None
+    phase_seconds: dict[str, float] | None = None
+    network_bytes: int | None = None
+
+
+def parse_build(reply: JsonObject) -> Build:
+    return Build(**_select_fields(Build, reply))
+
+
+def parse_dataset_status(reply: JsonObject) -> DatasetStatus:
+    versions = tuple(Version(**_select_fields(Version, version)) for version in reply["versions"])
+    return DatasetStatus(**_select_fields(DatasetStatus, reply | {"versions": versions}))
+
+
+def parse_imported_file(reply: JsonObject) -> ImportedFile:
+    return ImportedFile(**_select_fields(ImportedFile, reply))
+
+
+def _select_fields(record_type: type[Any], reply: JsonObject) -> JsonObject:
+    """Drops the fields that the record does not declare, which a newer server may add."""
+    return {field.name: reply[field.name] for field in fields(record_type) if field.name in reply}

@@ -1,0 +1,181 @@
+"""Authentication, failover and retries against a real cluster."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import numpy as np
+import pytest
+import urllib3
+from numpy.testing import assert_array_equal
+
+import gngtree
+
+
+@contextmanager
+def pause_processes(*pids):
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+@contextmanager
+def run_proxy(cluster, choose_fault):
+    """Yields the endpoint of a proxy that forwards each request and then applies `choose_fault(method, path)`.
+
+    The fault is "drop" to close the connection, an HTTP status to reply with, or None to pass the reply on.
+    """
+    pools = urllib3.PoolManager(ca_certs=str(cluster.ca_certificate))
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            headers = {name: value for name, value in self.headers.items() if name != "Host"}
+            reply = pools.request(self.command, cluster.endpoints[1] + self.path, body=body, headers=headers)
+            fault = choose_fault(self.command, self.path)
+            if fault is None:
+                self.send_response(reply.status)
+                self.send_header("Content-Length", str(len(reply.data)))
+                self.end_headers()
+                self.wfile.write(reply.data)
+            elif fault != "drop":
+                self.send_error(fault)
+
+        do_GET = do_POST = do_PUT = do_DELETE = forward_request  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server, pools:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def refusing_endpoint():
+    """A port that is bound, so that no other process takes it, but does not listen."""
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        yield f"https://127.0.0.1:{bound_socket.getsockname()[1]}"
+
+
+def test_example_reads_its_settings_from_the_environment(cluster, tmp_path):
+    environment = os.environ | {
+        "GNGTREE_ENDPOINT": ", ".join(cluster.endpoints),
+        "GNGTREE_TOKEN": cluster.read_token("admin"),
+        "GNGTREE_CA_CERTIFICATE": str(cluster.ca_certificate),
+    }
+    example = Path(__file__).parents[1] / "examples/search.py"
+
+    output = subprocess.check_output([sys.executable, example], env=environment, cwd=tmp_path, text=True, timeout=300)
+
+    assert output.splitlines() == [
+        "nearest rows: [40 41 42]",
+        "squared distances: [0. 0. 0.]",
+        "labels within 0.5 of row 42: ['print-42']",
+    ]
+
+
+def test_query_token_searches_but_does_not_build(cluster, dataset, rows):
+    restricted = cluster.create_client(token=cluster.read_token("query")).get_dataset(dataset.name)
+
+    assert restricted.search(rows[0], 1).distances[0] == 0
+    with pytest.raises(gngtree.ApiError) as error:
+        restricted.submit_build()
+    assert error.value.code == "forbidden"
+
+
+@pytest.mark.parametrize(("option", "message"), [("token", "GNGTREE_TOKEN"), ("ca_certificate", "set ca_certificate")])
+def test_missing_credential_is_named(cluster, option, message):
+    with pytest.raises(gngtree.ApiError, match=message) as error:
+        cluster.create_client(**{option: None}).list_datasets()
+    assert error.value.code == "unauthenticated"
+
+
+def test_fails_over_from_a_refused_connection(cluster, dataset, refusing_endpoint):
+    client = cluster.create_client([refusing_endpoint, cluster.endpoints[1]])
+
+    assert client.get_dataset(dataset.name).get_status() == dataset.get_status()
+
+
+def test_does_not_retry_if_no_endpoint_ever_accepted_a_connection(refusing_endpoint):
+    with pytest.raises(gngtree.UnavailableError, match=f"{refusing_endpoint}: cannot connect"):
+        gngtree.Client(refusing_endpoint, retry_timeout=float("inf")).list_datasets()
+
+
+def test_fails_over_from_a_paused_node_without_the_request_timeout(cluster, dataset, rows):
+    handle = cluster.create_client(cluster.endpoints[1:], request_timeout=86_400).get_dataset(dataset.name)
+    expected = handle.search(rows[:5], 3)
+
+    with pause_processes(cluster.pids[1]):
+        assert_array_equal(handle.search(rows[:5], 3).ids, expected.ids)
+
+
+def test_reports_unavailable_after_the_retry_timeout(cluster):
+    client = cluster.create_client(cluster.endpoints[1], failover_timeout=0.1, retry_timeout=0.2)
+
+    with pause_processes(cluster.pids[1]), pytest.raises(gngtree.UnavailableError, match=cluster.endpoints[1]):
+        client.list_datasets()
+
+
+def test_waits_for_a_slow_reply_while_the_node_answers_probes(cluster):
+    probes = threading.Semaphore(0)
+
+    def delay_reply(method, path):
+        if path == "/v1/node":
+            probes.release()
+        else:
+            # Five probe delays exceed the failover timeout.
+            for _ in range(5):
+                probes.acquire(timeout=60)
+
+    with run_proxy(cluster, delay_reply) as endpoint:
+        start_time = time.monotonic()
+        cluster.create_client(endpoint, retry_timeout=0).list_datasets()
+        assert time.monotonic() - start_time > 2
+
+
+@pytest.mark.parametrize("fault", ["drop", 503])
+def test_writes_apply_once_when_each_first_reply_is_lost(cluster, client, new_dataset, fault):
+    seen_requests = set()
+
+    def fail_first_attempt(method, path):
+        is_first_attempt = (method, path) not in seen_requests
+        seen_requests.add((method, path))
+        return fault if is_first_attempt and method != "GET" else None
+
+    with run_proxy(cluster, fail_first_attempt) as endpoint:
+        handle = cluster.create_client(endpoint).get_dataset(new_dataset.name)
+        handle.import_rows(np.eye(3), ["a", "b", "c"])
+        build = client.wait_for_build(handle.submit_build().id)
+
+        assert new_dataset.get_status().row_count == 3
+        assert [other.id for other in client.list_builds() if other.dataset == new_dataset.name] == [build.id]
+
+        handle.delete()
+
+
+def test_waiting_ends_at_the_timeout_or_on_cancellation(cluster, client, new_dataset):
+    new_dataset.import_rows(np.eye(3))
+    coordinator_client = cluster.create_client(cluster.endpoints[0])
+
+    # Without workers the build cannot commit.
+    with pause_processes(*cluster.pids[1:]):
+        build = coordinator_client.get_dataset(new_dataset.name).submit_build()
+        with pytest.raises(TimeoutError, match=f"build {build.id} is still"):
+            coordinator_client.wait_for_build(build.id, timeout=0)
+        assert coordinator_client.cancel_build(build.id).state == "cancelled"
+
+    with pytest.raises(gngtree.BuildError, match="was cancelled"):
+        client.wait_for_build(build.id)

@@ -1,0 +1,97 @@
+"""Imports and builds on a real cluster."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import gngtree
+
+
+def test_memory_layout_and_dtype_do_not_change_the_tree(client, tmp_path):
+    rows = np.random.default_rng(1).integers(0, 100, (300, 3))
+    np.save(tmp_path / "rows.npy", rows.astype(">f8"))
+    variants = [
+        rows.tolist(),
+        np.asfortranarray(rows, dtype=np.float32),
+        np.load(tmp_path / "rows.npy", mmap_mode="r"),
+    ]
+    digests = set()
+    for index, variant in enumerate(variants):
+        dataset = client.get_dataset(f"layout-{index}")
+        dataset.import_rows(variant)
+        digests.add(client.wait_for_build(dataset.submit_build(leaf_size=16).id).tree_digest)
+
+    assert len(digests) == 1
+
+
+def test_ids_and_labels_continue_across_chunks_and_imports(client, new_dataset):
+    rows = np.random.default_rng(2).random((150_000, 64), dtype=np.float32)
+    labels = np.array([f"case-{index:040d}" for index in range(len(rows))])
+
+    new_dataset.import_rows(rows[:140_000], labels[:140_000])
+    status = new_dataset.import_rows(rows[140_000:], labels[140_000:].tolist())
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert (status.dimension, status.row_count) == (64, 150_000)
+    expected_ids = np.linspace(0, len(rows) - 1, 30, dtype=int)
+    result = new_dataset.search(rows[expected_ids], 1)
+    assert_array_equal(result.ids[:, 0], expected_ids)
+    assert_array_equal(result.labels[:, 0], labels[expected_ids])
+
+
+def test_long_labels_shrink_the_chunks(client, new_dataset):
+    # JSON takes six bytes for each control character, so these labels exceed the body limit of one chunk.
+    labels = [f"{index}" + "\x01" * 1_000 for index in range(6_000)]
+    new_dataset.import_rows(np.arange(6_000).reshape(-1, 1), labels)
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.search([5_999], 1).labels.tolist() == [labels[5_999]]
+
+
+def test_removing_a_file_keeps_the_other_ids(client, new_dataset):
+    file_names = ["../2026/a & b?c=%20+#.npy", "ü.npy"]
+    for file_name in file_names:
+        new_dataset.import_rows(np.zeros((2, 1)), file_name=file_name)
+    files = new_dataset.list_files()
+    assert [(file.name, file.first_id) for file in files] == list(zip(file_names, [0, 2], strict=True))
+
+    new_dataset.remove_file(files[0].id)
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.search_box([0], [0]).ids.tolist() == [2, 3]
+
+
+def test_invalid_row_in_a_later_chunk_leaves_the_dataset_unchanged(new_dataset):
+    new_dataset.import_rows(np.zeros((1, 64)))
+    rows = np.zeros((140_000, 64), dtype=np.float32)
+    rows[139_999, 5] = np.inf
+
+    with pytest.raises(ValueError, match=r"rows\[139999, 5\] is inf"):
+        new_dataset.import_rows(rows)
+
+    assert new_dataset.get_status().row_count == 1
+
+
+def test_label_that_is_not_a_string_is_refused(new_dataset):
+    with pytest.raises(TypeError, match=r"labels\[1\] must be a string, got None"):
+        new_dataset.import_rows([[0], [1]], ["a", None])
+
+
+def test_build_status_and_listings(client, new_dataset):
+    new_dataset.import_rows(np.eye(3))
+    submitted = new_dataset.submit_build(seed=7, idempotency_key=new_dataset.name)
+    statuses = []
+
+    build = client.wait_for_build(submitted.id, on_progress=statuses.append)
+
+    assert (build.state, build.progress, build.seed, build.version) == ("committed", 1, 7, 1)
+    assert statuses[-1] == build
+    assert build in client.list_builds()
+    assert new_dataset.submit_build(seed=7, idempotency_key=new_dataset.name).id == build.id
+    status = new_dataset.get_status()
+    assert status.versions == (gngtree.Version(1, build.id, 3, build.tree_digest),)
+    assert status in client.list_datasets()
+
+    new_dataset.delete()
+    with pytest.raises(gngtree.NotFoundError):
+        new_dataset.get_status()
