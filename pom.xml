@@ -23,6 +23,8 @@
     <module>client</module>
     <module>server</module>
     <module>cli</module>
+    <module>examples</module>
+    <module>distribution</module>
     <module>simulation</module>
     <module>benchmarks</module>
     <module>system-tests</module>

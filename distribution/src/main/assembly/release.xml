@@ -1,0 +1,76 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>release</id>
+  <formats><format>tar.gz</format></formats>
+
+  <!-- Modes are explicit, so that the service user can read the files whatever the umask of the build. -->
+  <fileSets>
+    <fileSet>
+      <directory>../cli/target</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes><include>bin/gngtree</include></includes>
+      <fileMode>0755</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
+      <directory>../cli/target</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>bin/*.sh</include>
+        <include>lib/*.jar</include>
+      </includes>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>LICENSE</include>
+        <include>docs/**</include>
+        <include>journal/**</include>
+        <include>examples/src/**</include>
+        <include>clients/python/LICENSE</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/examples/*.py</include>
+        <include>clients/python/src/gngtree/*.py</include>
+        <include>clients/python/src/gngtree/py.typed</include>
+      </includes>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/notices</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>THIRD-PARTY.txt</include>
+        <include>licenses/*/**/*</include>
+      </includes>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+  </fileSets>
+
+  <!-- The unit takes the node's role from its own file name. -->
+  <files>
+    <file>
+      <source>src/main/systemd/gngtree-node@.service</source>
+      <outputDirectory>systemd</outputDirectory>
+      <destName>gngtree-coordinator@.service</destName>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>src/main/systemd/gngtree-node@.service</source>
+      <outputDirectory>systemd</outputDirectory>
+      <destName>gngtree-worker@.service</destName>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>src/main/systemd/gngtree.sysusers</source>
+      <outputDirectory>systemd</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
+  </files>
+</assembly>

@@ -1,0 +1,142 @@
+package org.gngtree.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiJson;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Unpacks the archive outside the checkout, and uses it with nothing but a JDK. */
+class ReleaseArchiveIT {
+    private static final String VERSION = System.getProperty("gngtree.version");
+
+    @TempDir
+    static Path directory;
+
+    private static Path homeDirectory;
+    private static Path launcher;
+
+    private record Output(String out, String err) {}
+
+    @BeforeAll
+    static void unpackArchive() throws Exception {
+        Path archive = Path.of("target", "gngtree-" + VERSION + ".tar.gz").toAbsolutePath();
+        runCommand(Map.of(), "tar", "-xzf", archive);
+        homeDirectory = directory.resolve("gngtree-" + VERSION);
+        launcher = homeDirectory.resolve("bin/gngtree");
+    }
+
+    @Test
+    void runsTheDemo() throws Exception {
+        JsonNode result = ApiJson.MAPPER.readTree(
+                runCommand(Map.of(), launcher, "demo", "--json").out());
+
+        assertThat(result.get("answers_equal_scan").asBoolean()).isTrue();
+    }
+
+    @Test
+    void runsTheJavaExample() throws Exception {
+        Path cluster = directory.resolve("cluster");
+        try {
+            Output status = runCommand(
+                    Map.of(),
+                    launcher,
+                    "cluster",
+                    "start",
+                    "--directory=" + cluster,
+                    "--coordinators=1",
+                    "--workers=1",
+                    "--json");
+            String endpoint =
+                    ApiJson.MAPPER.readTree(status.out()).at("/endpoints/0").asString();
+
+            Output example = runCommand(
+                    Map.of("GNGTREE_ENDPOINT", endpoint),
+                    Path.of(System.getProperty("java.home"), "bin/java"),
+                    "-cp",
+                    homeDirectory.resolve("lib") + "/*",
+                    homeDirectory.resolve("examples/src/main/java/org/gngtree/examples/SearchExample.java"));
+
+            assertThat(example.out()).contains("nearest rows: [42, ", "squared distances: [0.0, ");
+        } finally {
+            runCommand(Map.of(), launcher, "cluster", "stop", "--directory=" + cluster);
+        }
+    }
+
+    @Test
+    void noticesNameEveryLibrary() throws IOException {
+        List<String> jarPrefixes = Files.readAllLines(homeDirectory.resolve("THIRD-PARTY.txt")).stream()
+                .filter(line -> line.matches("\\S+:\\S+:\\S+"))
+                .map(coordinates -> coordinates.split(":", 2)[1].replace(':', '-'))
+                .toList();
+
+        assertThat(homeDirectory.resolve("lib").toFile().list((parent, name) -> !name.startsWith("gngtree-")))
+                .isNotEmpty()
+                .allSatisfy(jarName -> assertThat(jarPrefixes).as(jarName).anyMatch(jarName::startsWith));
+        assertThat(homeDirectory.resolve("licenses")).isDirectoryRecursivelyContaining("glob:**/ratis-*/**NOTICE*");
+        assertThat(homeDirectory.resolve("LICENSE")).content().contains("Apache License");
+    }
+
+    @Test
+    void changelogAndPythonClientHaveTheArchiveVersion() {
+        assertThat(homeDirectory.resolve("CHANGELOG.md")).content().contains("\n## " + VERSION + "\n");
+        assertThat(homeDirectory.resolve("clients/python/pyproject.toml"))
+                .content()
+                .contains("\nversion = \"" + VERSION + "\"\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator", "worker"})
+    void systemdAcceptsTheUnit(String role) throws Exception {
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "systemd-analyze"))),
+                "systemd-analyze is not on PATH");
+        String template = Files.readString(homeDirectory.resolve("systemd/gngtree-" + role + "@.service"));
+        Path unit = directory.resolve("gngtree-" + role + "@17.service");
+        Files.writeString(unit, template.replace("/opt/gngtree", homeDirectory.toString()));
+
+        Output output = runCommand(Map.of(), "systemd-analyze", "verify", unit);
+
+        // An unknown directive is only a warning. Warnings about the machine's own units are ignored.
+        assertThat(output.out() + output.err()).doesNotContain("gngtree");
+    }
+
+    /** Runs a command in the temporary directory and asserts that it succeeds. */
+    private static Output runCommand(Map<String, String> environment, Object... command) throws Exception {
+        Path outFile = Files.createTempFile(directory, "command-", ".out");
+        Path errFile = Files.createTempFile(directory, "command-", ".err");
+        ProcessBuilder builder = new ProcessBuilder(
+                        Arrays.stream(command).map(Object::toString).toList())
+                .directory(directory.toFile())
+                .redirectOutput(outFile.toFile())
+                .redirectError(errFile.toFile());
+        builder.environment().keySet().removeIf(name -> name.startsWith("GNGTREE_"));
+        builder.environment().putAll(environment);
+        Process process = builder.start();
+        try {
+            assertThat(process.waitFor(Duration.ofMinutes(5)))
+                    .as("%s exits", builder.command())
+                    .isTrue();
+        } finally {
+            process.destroy();
+        }
+        Output output = new Output(Files.readString(outFile), Files.readString(errFile));
+        assertThat(process.exitValue()).as("%s: %s", builder.command(), output).isZero();
+        return output;
+    }
+}

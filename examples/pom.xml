@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.gngtree</groupId>
+    <artifactId>gngtree-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>gngtree-examples</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.gngtree</groupId>
+      <artifactId>gngtree-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
