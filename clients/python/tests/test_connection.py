@@ -103,6 +103,14 @@ def test_missing_credential_is_named(cluster, option, message):
     assert error.value.code == "unauthenticated"
 
 
+def test_certificate_for_another_host_is_refused(cluster):
+    # 127.1 resolves to 127.0.0.1, but the certificate does not name it.
+    client = cluster.create_client(cluster.endpoints[1].replace("127.0.0.1", "127.1"))
+
+    with pytest.raises(gngtree.ApiError, match=r"127\.1.*host from cluster\.json"):
+        client.list_datasets()
+
+
 def test_fails_over_from_a_refused_connection(cluster, dataset, refusing_endpoint):
     client = cluster.create_client([refusing_endpoint, cluster.endpoints[1]])
 

@@ -45,11 +45,8 @@ class HttpSender:
             raise ValueError("token must consist of printable ASCII characters without spaces")
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
         self._request_timeout = request_timeout
-        try:
-            tls_context = ssl.create_default_context(cafile=ca_certificate)
-        except OSError as error:
-            raise ValueError(f"ca_certificate '{ca_certificate}' is not a readable PEM file: {error}") from error
-        self._pools = urllib3.PoolManager(maxsize=_MAX_IDLE_CONNECTIONS_PER_NODE, ssl_context=tls_context)
+        ca_path = None if ca_certificate is None else _check_certificate_file(ca_certificate)
+        self._pools = urllib3.PoolManager(maxsize=_MAX_IDLE_CONNECTIONS_PER_NODE, ca_certs=ca_path)
 
     def send_request(self, endpoint: str, request: Request, failover_timeout: float) -> JsonObject:
         """Returns the reply's JSON body, waiting for as long as the node answers probes within `failover_timeout`."""
@@ -96,9 +93,20 @@ class HttpSender:
         return result
 
 
+def _check_certificate_file(path: str | os.PathLike[str]) -> str:
+    """Returns the absolute path. urllib3 reads the file only when it connects, and its error would be retried."""
+    try:
+        ssl.create_default_context(cafile=path)
+    except OSError as error:
+        raise ValueError(f"ca_certificate '{path}' is not a readable PEM file: {error}") from error
+    return os.path.abspath(path)
+
+
 def _convert_failure(endpoint: str, error: urllib3.exceptions.HTTPError) -> ApiError:
-    if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
-        return ApiError("unauthenticated", f"{endpoint}: {error}; set ca_certificate to the cluster's ca.pem")
+    # The certificate errors of the ssl module and of urllib3 both derive from ValueError.
+    if isinstance(error, urllib3.exceptions.SSLError) and any(isinstance(cause, ValueError) for cause in error.args):
+        advice = "set ca_certificate to the cluster's ca.pem, and use the node's host from cluster.json"
+        return ApiError("unauthenticated", f"{endpoint}: {error}; {advice}")
     if isinstance(error, urllib3.exceptions.NewConnectionError):
         return ConnectionFailedError("unavailable", f"{endpoint}: cannot connect: {error.__context__}")
     return NoReplyError("unavailable", f"{endpoint}: {error}")
