@@ -90,7 +90,7 @@ final class OutageChecks {
     void checkLostInput(BuildHistory buildHistory) {
         trace.incrementCounter("loss of input");
         long version = dataset.getAcknowledgedVersion();
-        faults.destroyChunk(drawChunk().name());
+        faults.destroyFile(drawChunk().name());
         buildHistory.expectFailure();
         convergence.runInTime("lost-input-fails-build", () -> {
             BuildStatus status = builds.awaitBuild(builds.submitBuild(dataset));

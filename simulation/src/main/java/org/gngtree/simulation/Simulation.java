@@ -23,6 +23,7 @@ import org.gngtree.simulation.runtime.Trace;
 import org.gngtree.simulation.workload.BuildClient;
 import org.gngtree.simulation.workload.DatasetClient;
 import org.gngtree.simulation.workload.DatasetWorkload;
+import org.gngtree.simulation.workload.ScheduleClient;
 import org.jspecify.annotations.Nullable;
 
 /** One seeded run: clients under faults, then recovery, one controlled outage, and the checks of the whole history. */
@@ -83,6 +84,7 @@ public final class Simulation {
             convergence.runInTime("first-build", () -> buildWithoutFaults(firstWorkload, outages));
         }
         runClientsUnderFaults();
+        workloads.forEach(workload -> workload.findSchedule().ifPresent(this::endSchedule));
         awaitRecovery();
         if (firstWorkload.getHistory().getAcknowledgedVersion() == 0) {
             builds.submitBuild(firstWorkload.getHistory());
@@ -128,6 +130,12 @@ public final class Simulation {
             faults.awaitOperator();
             clients.forEach(CompletableFuture::join);
         });
+    }
+
+    /** Whatever the clocks and the leaders did, the schedule must be running on the true clock again. */
+    private void endSchedule(ScheduleClient schedule) {
+        convergence.waitUntilResolved("schedule-resumes", schedule::findProblem);
+        convergence.runInTime("requests-finish", schedule::deleteSchedule);
     }
 
     private void awaitRecovery() {

@@ -23,7 +23,14 @@ class SimulationTest {
                 .extracting(SimulationResult::describeOutcome)
                 .isEmpty();
         assertThat(results.stream().flatMap(result -> result.counters().keySet().stream()))
-                .contains("answers checked", "digests checked", "fault in phase shards", "fault in phase import");
+                .contains(
+                        "answers checked",
+                        "labelled answers checked",
+                        "file removals",
+                        "scheduled builds",
+                        "digests checked",
+                        "fault in phase shards",
+                        "fault in phase import");
     }
 
     /** Parallel runs contend for the locks of shared libraries, and the log must not change the execution either. */

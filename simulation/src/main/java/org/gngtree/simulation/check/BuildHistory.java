@@ -49,7 +49,7 @@ public final class BuildHistory {
                 submissions.putIfAbsent(status.id(), new Submission(dataset, request, status.rowCount())) == null,
                 "build-accounting",
                 () -> "two idempotency keys returned build " + status.id());
-        dataset.checkRowCount(status.rowCount(), minRowCount);
+        dataset.getInput().checkRowCount(status.rowCount(), minRowCount);
         checkStatus(status, Map.of());
     }
 
@@ -90,7 +90,7 @@ public final class BuildHistory {
         statuses.forEach(status -> checkStatus(status, earlierStatuses));
     }
 
-    /** Checks that the final listing has exactly one build per idempotency key. */
+    /** Checks that the final listing has exactly one build per idempotency key and scheduled run. */
     public void checkOutcome(List<BuildStatus> statuses) {
         checkListing(statuses, captureStatuses());
         trace.require(

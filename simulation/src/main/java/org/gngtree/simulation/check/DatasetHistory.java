@@ -9,9 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
@@ -25,19 +23,19 @@ import org.gngtree.simulation.runtime.Trace;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the clients of one dataset sent and were told, and the checks of that record. Appends are sequential, and so
+ * What the clients of one dataset sent and were told, and the checks of that record. Changes of its files are sequential, and so
  * are rollbacks, so the rows and the meaning of each version number follow from the acknowledgements alone.
  */
 public final class DatasetHistory {
     private final Trace trace;
     private final String name;
     private final int dimension;
-    private final SortedSet<Long> validRowCounts = new TreeSet<>();
+    private final InputHistory input;
     private final List<Long> rollbackTargets = new ArrayList<>();
     private final SortedMap<Long, DatasetStatus.Version> reportedVersions = new TreeMap<>();
     private final List<RecordedAnswer> answers = new ArrayList<>();
     private final Map<Long, String> digestsByBuild = new HashMap<>();
-    private float[] values = new float[0];
+
     private long acknowledgedRowCount;
     private long acknowledgedVersion;
 
@@ -45,6 +43,7 @@ public final class DatasetHistory {
         this.trace = trace;
         this.name = name;
         this.dimension = dimension;
+        this.input = new InputHistory(trace, name, dimension);
     }
 
     public String getName() {
@@ -53,6 +52,10 @@ public final class DatasetHistory {
 
     public int getDimension() {
         return dimension;
+    }
+
+    public InputHistory getInput() {
+        return input;
     }
 
     public long getAcknowledgedRowCount() {
@@ -65,20 +68,12 @@ public final class DatasetHistory {
     }
 
     public float[] getRow(long id) {
-        return Arrays.copyOfRange(values, (int) id * dimension, ((int) id + 1) * dimension);
+        return Arrays.copyOfRange(input.getValues(), (int) id * dimension, ((int) id + 1) * dimension);
     }
 
-    /** Records that a client is about to commit {@code rows}, and will retry until it succeeds. */
-    public void beginAppend(float[] rows) {
-        int offset = values.length;
-        values = Arrays.copyOf(values, offset + rows.length);
-        System.arraycopy(rows, 0, values, offset, rows.length);
-        validRowCounts.add((long) values.length / dimension);
-    }
-
-    /** Records the reply to the append that began last. */
-    public void acknowledgeAppend(DatasetStatus status) {
-        acknowledgedRowCount = validRowCounts.last();
+    /** Records the reply to the append or removal that began last. */
+    public void acknowledgeChange(DatasetStatus status) {
+        acknowledgedRowCount = input.getRowCount();
         checkStatus(status, acknowledgedRowCount, 0);
     }
 
@@ -92,7 +87,7 @@ public final class DatasetHistory {
 
     /** Checks a status against the row count and the version that were acknowledged before it was requested. */
     public void checkStatus(DatasetStatus status, long minRowCount, long minVersion) {
-        checkRowCount(status.rowCount(), minRowCount);
+        input.checkRowCount(status.rowCount(), minRowCount);
         long latestVersion =
                 status.versions().isEmpty() ? 0 : status.versions().getLast().version();
         trace.require(
@@ -111,14 +106,6 @@ public final class DatasetHistory {
                     () -> name + ": " + earlier + " became " + version);
         }
         acknowledgeVersion(latestVersion);
-    }
-
-    /** Checks that {@code rowCount} is the result of whole imports, and includes {@code minRowCount}. */
-    void checkRowCount(long rowCount, long minRowCount) {
-        trace.require(
-                rowCount >= minRowCount && validRowCounts.contains(rowCount),
-                "import-accounting",
-                () -> name + " has " + rowCount + " rows; acknowledged " + minRowCount + ", valid " + validRowCounts);
     }
 
     /** Records an answer, whose version must be at least {@code minVersion} unless the request names one. */
@@ -190,8 +177,10 @@ public final class DatasetHistory {
     /** Builds the tree on one thread from all rows, without upper levels, chunks or shards. */
     private String computeDigest(BuildStatus build) {
         TreeParameters parameters = new TreeParameters(build.seed(), build.leafSize());
-        NodeSpec root = NodeSpec.createRoot(parameters, build.rowCount(), 0, build.rowCount() - 1);
-        RowBlock rows = RowBlock.wrap(dimension, 0, Arrays.copyOf(values, (int) build.rowCount() * dimension));
+        long[] ids = input.listIds(build.rowCount());
+        NodeSpec root = NodeSpec.createRoot(parameters, ids.length, ids[0], ids[ids.length - 1]);
+        RowBlock rows = new RowBlock(dimension, ids.length);
+        Arrays.stream(ids).forEach(id -> rows.addRow(id, input.getValues(), (int) id * dimension));
         return HexFormat.of()
                 .formatHex(SubtreeBuilder.build(parameters, root, rows).root().hash());
     }
@@ -203,7 +192,7 @@ public final class DatasetHistory {
             return;
         }
         List<ReferenceScan.Hit> expected =
-                ReferenceScan.scanRows(values, dimension, (int) build.rowCount(), recorded.request);
+                ReferenceScan.scanRows(input.getValues(), dimension, input.listIds(build.rowCount()), recorded.request);
         List<ReferenceScan.Hit> actual = ReferenceScan.toHits(recorded.answer);
         trace.require(
                 expected.equals(actual),
@@ -211,6 +200,15 @@ public final class DatasetHistory {
                 () -> recorded.source + " returned " + actual.size() + " hits from version " + recorded.answer.version()
                         + " that differ from the " + expected.size() + " of a scan");
         trace.incrementCounter("answers checked");
+        List<String> expectedLabels = input.listLabels(build.rowCount(), recorded.answer.ids());
+        trace.require(
+                Objects.equals(expectedLabels, recorded.answer.labels()),
+                "labels",
+                () -> recorded.source + " returned the labels " + recorded.answer.labels() + ", expected "
+                        + expectedLabels);
+        if (expectedLabels != null) {
+            trace.incrementCounter("labelled answers checked");
+        }
     }
 
     private record RecordedAnswer(String source, QueryRequest request, Answer answer) {}

@@ -1,5 +1,6 @@
 package org.gngtree.simulation.check;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceScan {
     private ReferenceScan() {}
 
-    /** Returns the hits among the first {@code rowCount} of the row-major {@code values}, in answer order. */
-    public static List<Hit> scanRows(float[] values, int dimension, int rowCount, QueryRequest request) {
-        Stream<Hit> hits = IntStream.range(0, rowCount)
+    /** Returns the hits among the rows with the ascending {@code ids} of the row-major {@code values}, in answer order. */
+    public static List<Hit> scanRows(float[] values, int dimension, long[] ids, QueryRequest request) {
+        Stream<Hit> hits = Arrays.stream(ids)
+                .mapToInt(Math::toIntExact)
                 .filter(row -> request.afterId() == null || row > request.afterId())
                 .filter(row -> request.lower() == null || isInBox(values, row * dimension, request))
                 .mapToObj(row -> new Hit(row, computeSquaredDistance(values, row * dimension, request.vector())));

@@ -12,7 +12,7 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 
 /**
- * Keeps destructive faults within what the cluster promises to survive: one intact replica of each input chunk and
+ * Keeps destructive faults within what the cluster promises to survive: one intact replica of each input chunk, label file and
  * manifest remains. Shards and checkpoints can be recomputed, so any number of their replicas may be lost.
  */
 final class DataLossGuard {
@@ -28,7 +28,7 @@ final class DataLossGuard {
         Catalog catalog = cluster.getCommittedCatalog();
         List<String> uncommittedNames = new ArrayList<>();
         for (String name : fileNames) {
-            if (!name.contains("-chunk-") && !BlobNames.isManifest(name)) {
+            if (!name.contains("-chunk-") && !BlobNames.isLabels(name) && !BlobNames.isManifest(name)) {
                 continue;
             }
             Blob blob = catalog.blobs().get(name);

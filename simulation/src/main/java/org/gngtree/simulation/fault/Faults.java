@@ -209,8 +209,8 @@ public final class Faults {
         return Faults::skipRecovery;
     }
 
-    /** Truncates or deletes every replica of a chunk. Damage to single blocks could leave each row readable somewhere. */
-    public void destroyChunk(String fileName) {
+    /** Truncates or deletes every replica of a file. Damage to single blocks could leave each row readable somewhere. */
+    public void destroyFile(String fileName) {
         destroyAllReplicas(fileName, file -> file.truncateContents(random.nextInt(file.getSize())));
     }
 

@@ -2,6 +2,7 @@ package org.gngtree.simulation.workload;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.gngtree.simulation.check.BuildHistory;
@@ -9,6 +10,7 @@ import org.gngtree.simulation.check.DatasetHistory;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.runtime.SimulationRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The concurrent clients of one dataset: an importer, a builder, an observer, an administrator and two readers. */
 public final class DatasetWorkload {
@@ -20,6 +22,7 @@ public final class DatasetWorkload {
     private final Importer importer;
     private final QueryClient queries;
     private final DatasetClient datasetClient;
+    private final @Nullable ScheduleClient schedule;
     private final int baseRowCount;
 
     /** Creates the clients of a dataset whose first import has {@code baseRowCount} rows. */
@@ -37,6 +40,9 @@ public final class DatasetWorkload {
         this.importer = new Importer(cluster, history);
         this.queries = new QueryClient(cluster, history);
         this.datasetClient = new DatasetClient(cluster, history);
+        this.schedule = !cluster.getShape().isLarge() && random.drawChance(0.4)
+                ? new ScheduleClient(cluster, buildHistory, history)
+                : null;
         this.baseRowCount = baseRowCount;
     }
 
@@ -52,6 +58,11 @@ public final class DatasetWorkload {
         return datasetClient;
     }
 
+    /** Returns the client of the dataset's schedule, if the seed gives it one. */
+    public Optional<ScheduleClient> findSchedule() {
+        return Optional.ofNullable(schedule);
+    }
+
     /** Creates the dataset unless it exists. */
     public void importBaseRows() {
         if (history.getAcknowledgedRowCount() == 0) {
@@ -62,8 +73,9 @@ public final class DatasetWorkload {
     /** Runs all clients. Each starts new operations while {@code isActive} holds, and completes its last one. */
     public void runClients(BooleanSupplier isActive) {
         importBaseRows();
+        findSchedule().ifPresent(scheduleClient -> scheduleClient.setSchedule("* * * * *"));
         List.of(
-                        repeatOperation(isActive, 3, 60, this::importMoreRows),
+                        repeatOperation(isActive, 3, 60, this::changeFiles),
                         repeatOperation(isActive, 1, 30, this::runBuild),
                         repeatOperation(isActive, 0.05, 3, this::observeBuilds),
                         repeatOperation(isActive, 2, 40, datasetClient::runRandomOperation),
@@ -84,12 +96,15 @@ public final class DatasetWorkload {
         });
     }
 
-    private void importMoreRows() {
+    private void changeFiles() {
         int rowCount = (int) random.drawLogUniform(1, Math.max(1, baseRowCount / 3));
         if (random.drawChance(0.2)) {
             importer.abortRows(rowCount);
         } else {
             importer.appendRows(rowCount);
+        }
+        if (random.drawChance(0.4)) {
+            importer.removeFile(random.drawElement(history.getInput().getFiles()));
         }
     }
 

@@ -2,51 +2,83 @@ package org.gngtree.simulation.workload;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
 import org.gngtree.simulation.check.DatasetHistory;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.runtime.SimulationRandom;
+import org.gngtree.simulation.runtime.Trace;
+import org.jspecify.annotations.Nullable;
 
-/** Appends rows to one dataset, one append at a time, by upload or by generation in the cluster. */
+/** Changes the files of one dataset, one change at a time: by upload, by generation in the cluster, or by removal. */
 public final class Importer {
     private static final int UPLOAD_THREAD_COUNT = 4;
+    private static final List<String> TEXT_SAMPLES = List.of(
+            "", "print", "<b>&amp;</b>", "\"'`", "../a\\b/", "\0\t\r\n\033[2J", "指纹\uD83D\uDD0D", "x".repeat(200));
 
     private final Client client;
     private final SimulationRandom random;
     private final DatasetHistory dataset;
+    private final Trace trace;
     private int keyCount;
 
     public Importer(SimulatedCluster cluster, DatasetHistory dataset) {
         this.client = new Client(cluster);
         this.random = cluster.getRandom();
         this.dataset = dataset;
+        this.trace = cluster.getTrace();
     }
 
-    /** Appends {@code rowCount} rows, and returns when that is acknowledged. */
-    public void appendRows(int rowCount) {
+    /** Appends at least {@code minRowCount} rows, and returns when that is acknowledged. */
+    public void appendRows(int minRowCount) {
+        int rowCount = minRowCount;
+        while (!dataset.getInput().permitsChange(rowCount)) {
+            rowCount++;
+        }
         if (random.drawChance(0.4)) {
             generateRows(rowCount);
-            return;
+        } else {
+            uploadFiles(rowCount, random.nextBoolean());
         }
+    }
+
+    /** Appends {@code rowCount} rows as one or more files. */
+    public void uploadFiles(int rowCount, boolean labelled) {
         float[] rows = drawRows(rowCount);
-        Upload upload = uploadRows(rows);
-        dataset.beginAppend(rows);
-        dataset.acknowledgeAppend(client.callWithRetries(
+        List<String> labels = labelled ? drawLabels(rowCount) : null;
+        Upload upload = uploadRows(rows, labels);
+        dataset.getInput().beginAppend(rows, labels, upload.fileRowCounts);
+        acknowledgeChange(client.callWithRetries(
                 "commit import " + upload.importId, api -> api.commitImport(upload.importId, upload.chunkCount)));
+    }
+
+    /** Removes {@code file}, unless that would repeat an earlier row count, such as 0. */
+    public void removeFile(ImportedFile file) {
+        if (dataset.getInput().permitsChange(-file.rowCount())) {
+            dataset.getInput().beginRemoval(file);
+            acknowledgeChange(client.callWithRetries(
+                    "remove file " + file.id(), api -> api.removeFile(dataset.getName(), file.id())));
+            trace.incrementCounter("file removals");
+        }
     }
 
     /** Uploads {@code rowCount} rows and aborts the import, which must leave no trace. */
     void abortRows(int rowCount) {
-        long importId = uploadRows(drawRows(rowCount)).importId;
+        long importId = uploadRows(drawRows(rowCount), random.nextBoolean() ? drawLabels(rowCount) : null).importId;
         client.runWithRetries("abort import " + importId, api -> api.abortImport(importId));
     }
 
@@ -60,18 +92,27 @@ public final class Importer {
         GenerateRequest request =
                 new GenerateRequest(rowCount, distribution.getName(), seed, dataset.getDimension(), sorted);
         String key = "generate-" + keyCount++;
-        dataset.beginAppend(rows);
-        dataset.acknowledgeAppend(
-                client.callWithRetries(key, api -> api.generateDataset(dataset.getName(), request, key)));
+        dataset.getInput().beginAppend(rows, null, Map.of("", rowCount));
+        acknowledgeChange(client.callWithRetries(key, api -> api.generateDataset(dataset.getName(), request, key)));
     }
 
-    private Upload uploadRows(float[] rows) {
+    private Upload uploadRows(float[] rows, @Nullable List<String> labels) {
         int dimension = dataset.getDimension();
         String key = "import-" + keyCount++;
         ImportRequest request = new ImportRequest(dimension, rows.length / dimension);
         ImportSession session = client.callWithRetries(key, api -> api.beginImport(dataset.getName(), request, key));
         int chunkLength = session.maxChunkRowCount() * dimension;
         int chunkCount = Math.ceilDiv(rows.length, chunkLength);
+        List<String> fileNames = new ArrayList<>();
+        Map<String, Integer> fileRowCounts = new LinkedHashMap<>();
+        for (int index = 0; index < chunkCount; index++) {
+            boolean startsFile = index == 0 || random.drawChance(2.0 / chunkCount);
+            fileNames.add(startsFile ? random.drawElement(TEXT_SAMPLES) + index : fileNames.getLast());
+            fileRowCounts.merge(
+                    fileNames.getLast(),
+                    Math.min(chunkLength, rows.length - index * chunkLength) / dimension,
+                    Integer::sum);
+        }
         AtomicInteger nextIndex = new AtomicInteger();
         Runnable uploadChunks = () -> {
             while (nextIndex.get() < chunkCount) {
@@ -81,14 +122,32 @@ public final class Importer {
                 bytes.asFloatBuffer().put(rows, index * chunkLength, length);
                 client.runWithRetries(
                         "upload chunk " + index + " of import " + session.id(),
-                        api -> api.uploadChunk(session.id(), index, null, bytes.array()));
+                        api -> api.uploadChunk(session.id(), index, fileNames.get(index), bytes.array()));
+                if (labels != null) {
+                    int firstRow = index * session.maxChunkRowCount();
+                    client.runWithRetries(
+                            "upload labels " + index + " of import " + session.id(),
+                            api -> api.uploadLabels(
+                                    session.id(), index, labels.subList(firstRow, firstRow + length / dimension)));
+                }
             }
         };
         Stream.generate(() -> client.startTask(uploadChunks))
                 .limit(UPLOAD_THREAD_COUNT)
                 .toList()
                 .forEach(CompletableFuture::join);
-        return new Upload(session.id(), chunkCount);
+        return new Upload(session.id(), chunkCount, fileRowCounts);
+    }
+
+    private List<String> drawLabels(int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(row -> random.drawElement(TEXT_SAMPLES) + (row % 10 == 0 ? "" : keyCount + "/" + row))
+                .toList();
+    }
+
+    private void acknowledgeChange(DatasetStatus status) {
+        dataset.acknowledgeChange(status);
+        dataset.getInput().checkFiles(client.callWithRetries("list files", api -> api.listFiles(dataset.getName())));
     }
 
     /** Draws rows around a few centres. A coarse grid produces duplicates, and ties across shards. */
@@ -107,5 +166,5 @@ public final class Importer {
         return rows;
     }
 
-    private record Upload(long importId, int chunkCount) {}
+    private record Upload(long importId, int chunkCount, Map<String, Integer> fileRowCounts) {}
 }

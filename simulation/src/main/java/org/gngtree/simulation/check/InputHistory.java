@@ -1,0 +1,127 @@
+package org.gngtree.simulation.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.simulation.runtime.Trace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every row, label and file that was sent to one dataset, and its files after each change. Changes are sequential and
+ * no two of them result in the same row count, so the row count of a status or a build identifies its files.
+ */
+public final class InputHistory {
+    private final Trace trace;
+    private final String datasetName;
+    private final int dimension;
+    private final List<String> labels = new ArrayList<>();
+    private final List<Long> rowCounts = new ArrayList<>(List.of(0L));
+    private final List<List<ImportedFile>> snapshots = new ArrayList<>(List.of(List.of()));
+    private float[] values = new float[0];
+    private long lastFileId;
+
+    InputHistory(Trace trace, String datasetName, int dimension) {
+        this.trace = trace;
+        this.datasetName = datasetName;
+        this.dimension = dimension;
+    }
+
+    /** Returns the files after the change that began last. */
+    public List<ImportedFile> getFiles() {
+        return snapshots.getLast();
+    }
+
+    /** Returns whether adding {@code rowCountChange} rows, or removing some, gives a row count that is still unused. */
+    public boolean permitsChange(long rowCountChange) {
+        return !rowCounts.contains(getRowCount() + rowCountChange);
+    }
+
+    /**
+     * Records that a client is about to commit {@code rows}, and will retry until it succeeds.
+     *
+     * @param fileRowCounts the row count of each file by name, in import order; a generated file has the empty name
+     */
+    public void beginAppend(float[] rows, @Nullable List<String> rowLabels, Map<String, Integer> fileRowCounts) {
+        List<ImportedFile> files = new ArrayList<>(getFiles());
+        long firstId = labels.size();
+        for (Map.Entry<String, Integer> file : fileRowCounts.entrySet()) {
+            files.add(
+                    new ImportedFile(++lastFileId, file.getKey(), firstId, file.getValue(), rowLabels != null, false));
+            firstId += file.getValue();
+        }
+        int offset = values.length;
+        values = Arrays.copyOf(values, offset + rows.length);
+        System.arraycopy(rows, 0, values, offset, rows.length);
+        labels.addAll(rowLabels == null ? Collections.nCopies(rows.length / dimension, "") : rowLabels);
+        addSnapshot(files);
+    }
+
+    /** Records that a client is about to remove {@code file}, and will retry until it succeeds. */
+    public void beginRemoval(ImportedFile file) {
+        addSnapshot(getFiles().stream().filter(other -> !other.equals(file)).toList());
+    }
+
+    /** Checks a listing that was requested while no change was pending. */
+    public void checkFiles(List<ImportedFile> listing) {
+        List<ImportedFile> actual = listing.stream()
+                .filter(file -> !file.removed())
+                .map(file -> new ImportedFile(
+                        file.id(),
+                        file.name().replaceAll("^import-\\d+$", ""),
+                        file.firstId(),
+                        file.rowCount(),
+                        file.labelled(),
+                        false))
+                .toList();
+        trace.require(
+                actual.equals(getFiles()),
+                "file-accounting",
+                () -> datasetName + " lists " + listing + ", expected " + getFiles());
+    }
+
+    long getRowCount() {
+        return rowCounts.getLast();
+    }
+
+    /** Returns the rows by id, the removed ones included. */
+    float[] getValues() {
+        return values;
+    }
+
+    /** Checks that {@code rowCount} results from whole changes, including the one that gave {@code acknowledgedRowCount}. */
+    void checkRowCount(long rowCount, long acknowledgedRowCount) {
+        trace.require(
+                rowCounts.indexOf(rowCount) >= rowCounts.indexOf(acknowledgedRowCount),
+                "import-accounting",
+                () -> datasetName + " has " + rowCount + " rows; acknowledged " + acknowledgedRowCount + ", valid "
+                        + rowCounts);
+    }
+
+    /** Returns the ascending ids of the snapshot with {@code rowCount} rows. */
+    long[] listIds(long rowCount) {
+        return findSnapshot(rowCount).stream()
+                .flatMapToLong(file -> LongStream.range(file.firstId(), file.firstId() + file.rowCount()))
+                .toArray();
+    }
+
+    /** Returns the labels that an answer with {@code ids} must have in the snapshot with {@code rowCount} rows. */
+    @Nullable
+    List<String> listLabels(long rowCount, long[] ids) {
+        return findSnapshot(rowCount).stream().anyMatch(ImportedFile::labelled)
+                ? Arrays.stream(ids).mapToObj(id -> labels.get((int) id)).toList()
+                : null;
+    }
+
+    private List<ImportedFile> findSnapshot(long rowCount) {
+        return snapshots.get(rowCounts.indexOf(rowCount));
+    }
+
+    private void addSnapshot(List<ImportedFile> files) {
+        snapshots.add(files);
+        rowCounts.add(files.stream().mapToLong(ImportedFile::rowCount).sum());
+    }
+}

@@ -1,0 +1,61 @@
+package org.gngtree.simulation.check;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.ScheduleCommands;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+
+/** Watches the committed log for the builds that a schedule queues, and checks that each due time has at most one. */
+public final class ScheduleMonitor implements ClusterListener {
+    private final SimulatedCluster cluster;
+    private final BuildHistory buildHistory;
+    private final DatasetHistory dataset;
+    private final BuildRequest request;
+    private final List<Instant> dueTimes = new ArrayList<>();
+    private long lastId;
+
+    /** Creates a monitor for a schedule of {@code dataset} that builds with {@code request}. */
+    public ScheduleMonitor(
+            SimulatedCluster cluster, BuildHistory buildHistory, DatasetHistory dataset, BuildRequest request) {
+        this.cluster = cluster;
+        this.buildHistory = buildHistory;
+        this.dataset = dataset;
+        this.request = request;
+        this.lastId = cluster.getCommittedCatalog().lastId();
+    }
+
+    /** Returns the due times that have run, in the order of their builds. */
+    public List<Instant> listDueTimes() {
+        return List.copyOf(dueTimes);
+    }
+
+    @Override
+    public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+        Catalog catalog = cluster.getCommittedCatalog();
+        if (catalog.lastId() > lastId
+                && command instanceof ScheduleCommands.AdvanceSchedule advance
+                && advance.dataset().equals(dataset.getName())) {
+            Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
+            cluster.getTrace()
+                    .require(
+                            !dueTimes.contains(dueTime),
+                            "schedule-once",
+                            () -> dueTime + " runs again after " + dueTimes);
+            dueTimes.add(dueTime);
+            buildHistory.recordSubmission(
+                    dataset,
+                    request,
+                    dataset.getAcknowledgedRowCount(),
+                    catalog.requireBuild(catalog.lastId()).toStatus());
+            cluster.getTrace().incrementCounter("scheduled builds");
+        }
+        lastId = catalog.lastId();
+    }
+}

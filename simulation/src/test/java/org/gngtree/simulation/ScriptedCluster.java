@@ -1,0 +1,67 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.simulation.check.BuildHistory;
+import org.gngtree.simulation.check.DatasetHistory;
+import org.gngtree.simulation.check.FileMonitor;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.runtime.EventLoop;
+import org.gngtree.simulation.runtime.Machine;
+import org.gngtree.simulation.workload.BuildClient;
+import org.gngtree.simulation.workload.DatasetClient;
+import org.gngtree.simulation.workload.Importer;
+import org.gngtree.simulation.workload.QueryClient;
+
+/** Three coordinators, five workers and one dataset, for scenarios that do not depend on which faults a seed draws. */
+final class ScriptedCluster {
+    final SimulatedCluster cluster;
+    final Client client;
+    final Convergence convergence;
+    final DatasetHistory dataset;
+    final BuildHistory buildHistory;
+    final BuildClient builds;
+    final Importer importer;
+    final QueryClient queries;
+
+    private final EventLoop loop = new EventLoop(1, null);
+
+    ScriptedCluster() {
+        ClusterSettings settings = ClusterSettings.createDefault(
+                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), 5, 1L << 30)
+                .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));
+        ClusterShape shape =
+                new ClusterShape(3, 5, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        cluster = new SimulatedCluster(loop, shape, NodeFactory.PRODUCTION);
+        FileMonitor fileMonitor = new FileMonitor(cluster);
+        cluster.addListener(fileMonitor);
+        client = new Client(cluster);
+        convergence = new Convergence(cluster, fileMonitor);
+        dataset = new DatasetHistory(loop.getTrace(), "dataset", 2);
+        buildHistory = new BuildHistory(loop.getTrace());
+        builds = new BuildClient(cluster, buildHistory);
+        importer = new Importer(cluster, dataset);
+        queries = new QueryClient(cluster, dataset);
+    }
+
+    /** Runs {@code scenario} once all nodes are ready, and then checks every digest, answer and label of its history. */
+    void runScenario(Runnable scenario) {
+        CompletableFuture<Void> completion = client.startTask(() -> {
+            convergence.awaitNodes();
+            scenario.run();
+            List<BuildStatus> statuses = builds.listBuilds();
+            buildHistory.checkOutcome(statuses);
+            dataset.checkOutcome(new DatasetClient(cluster, dataset).getStatus(), statuses);
+        });
+        loop.runUntil(completion::isDone);
+        assertThat(loop.getTrace().getViolation()).isNull();
+    }
+}
