@@ -1,0 +1,70 @@
+# Deterministic simulation
+
+## Problem
+
+Faults must hit every phase, including windows of a millisecond such as the commit, and a failure must be reproducible.
+The cluster logic is blocking code on virtual threads, so the usual single-threaded callback simulator does not fit.
+
+## Decisions
+
+**One carrier per seed.** The JDK's package-private virtual thread builder takes an `Executor`, so each continuation
+becomes an event of a seeded queue. A killed process's continuations are dropped, and no `finally` block runs.
+
+**Shared locks.** Parallel seeds share Jackson's caches and the class loaders. A virtual thread that blocks on one of
+their locks unmounts and is resubmitted by another thread at a random real time. Options, of which only the last was built:
+
+| Option | Why not, or why |
+|---|---|
+| A JVM or class loader per runner | Every runner pays for JIT compilation |
+| Detect the foreign wake-up and rerun the seed | A killed node's thread may be queued on the shared lock and block other seeds forever |
+| The carrier waits and resumes the same thread | Contention takes no simulated time. Needs the lock's owner, hence the second `--add-opens` |
+
+**The log is a model,** because Ratis has its own threads, clock and sockets. The price is that the simulation says
+nothing about the rejoin protocol itself.
+
+**Trigger points with probability p/n.** Purely random times would rarely hit a commit. Firing on the n-th occurrence of
+each message, disk operation or log entry type with probability p/n needs no list of interesting points. In 10,000 seeds
+754 faults hit the entry that publishes a version, against 10,986 on the far more frequent heartbeats (measured in the
+run before the final one).
+
+**Large seeds use large leaves.** The first try, 60,000 rows with leaves of 8 to 128, gave up to thousands of shards. Each
+shard builder calls all 1,000 workers at once, so millions of calls were in flight, and no such seed finished before
+the run was stopped after several minutes. With 30,000 rows, leaves of 100 to 400 and cancelled timers purged from the
+queue, seed 999 took 232 CPU seconds. The changes were not measured separately.
+
+## Bugs found
+
+Seeds refer to the state of the simulation when they failed; later changes gave them other scenarios.
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 559, 727, 1833, 1874, 2278 | **System.** A worker kept a shard open after a repair had replaced its damaged file. The next query read the old file, failed, and marked the good copy as damaged. With two workers or a zone down, a fully repaired shard was unavailable. | `BlobStore` numbers file generations and `ShardCache` reopens. All five seeds passed with their scenarios unchanged. `ShardRepairTest` fails without the fix. |
+| 999 | **System, speed only.** The profile's top entry was each node scanning all blobs of the catalog on every revision, and every second while a file awaited deletion. | The list is cached per change of the blob map. |
+| 623, 1693 | **Check wrong.** "Every replica is damaged" did not mean lost: in 623 the partitions read around different damaged blocks, and the build committed. 1693 had the same symptom. | The scenario truncates or deletes each replica; the build must still fail. |
+| 1339, 1702, 1838 | **Check wrong.** The build did say why it waited, but the client spent its 10 minutes in 3-minute timeouts on paused workers. | The check polls a coordinator, without retries. |
+| 1388 | **Simulator wrong.** An old backup was restored onto a retired worker, the guard counted it as a replica, and the last real one was destroyed. | Retired nodes get no faults. |
+| 237 | **Simulator wrong.** A refusal that met a one-way partition was dropped while the liveness check saw a healthy peer, so a call hung. | The refusal is retransmitted. |
+| 1219, 6871 | **Check wrong.** It expected replicas on a draining worker in a cluster configured with 1 or 2 workers. | It counts non-draining workers, as `Placement` does. |
+
+The last row also shows a limit of the API. A `setDraining(true)` that the client had given up on was applied after its
+later, acknowledged `setDraining(false)`; in 6871 it had waited on a paused node. The call has no idempotency key.
+
+The expectation was many more bugs. The first 558 seeds passed on the first run, which raised doubt about the checks and led to the
+mutations below, and to stricter checks: partial partitions, one-way outages, and a build that must finish without two workers.
+
+## Planted bugs
+
+`PlantedBugTest` wraps interfaces, so that it survives refactoring and needs no switch in production code. First failing
+seeds when it was written: skipped fsync 3, dropped shard 1, partial answer 3, progress reset 7.
+
+Once, single lines of the production source were also changed, each run on seeds 1 to 400 until the first failure:
+
+| Mutation | First failing seed | Check |
+|---|---|---|
+| No directory sync after a rename | 10 | `build-dropped` |
+| No read barrier | 13 | `progress` |
+| A build's idempotency key is ignored | 4 | `build-accounting` |
+| The files of a running build count as garbage | 1 | `build-replaces-workers` |
+| A copied file is not verified | 5 | `file-changed` |
+| Placement does not require two zones | 348 | `availability` |
+| The catalog keeps no progress high-water mark | **none** | `ProgressReporter` also starts from the committed fraction, which probably hides it |
