@@ -24,6 +24,9 @@ import org.gngtree.core.local.LocalIndex;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchCounts;
+import org.gngtree.core.search.SearchResult;
+import org.gngtree.core.search.SearchTask;
 import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.Shard;
@@ -45,6 +48,7 @@ public final class ShardBenchmark implements Callable<Integer> {
     private static final int WRITE_ROW_COUNT = 500_000;
     private static final int PASS_COUNT = 3;
     private static final int CHECKED_QUERY_COUNT = 5;
+    private static final int BATCH_SIZE = 60;
     private static final int RANGE_HIT_COUNT = 100;
 
     @Option(names = "--directory", required = true, description = "The index of the input; built if it does not exist.")
@@ -116,6 +120,7 @@ public final class ShardBenchmark implements Callable<Integer> {
         for (String name : workloadNames) {
             measureQueries(name, Objects.requireNonNull(workloads.get(name), "unknown workload " + name));
         }
+        measureBatches(Objects.requireNonNull(workloads.get("knn-10")));
         checkAnswers(
                 input,
                 workloads.values().stream()
@@ -176,13 +181,19 @@ public final class ShardBenchmark implements Callable<Integer> {
         StringBuilder means = new StringBuilder();
         double[] millis = new double[queries.size()];
         long hitCount = 0;
+        SearchCounts counts = new SearchCounts();
         for (int pass = 0; pass <= PASS_COUNT; pass++) {
             readCount.set(0);
             byteCount.set(0);
+            counts = new SearchCounts();
             hitCount = 0;
             for (int index = 0; index < millis.length; index++) {
                 long start = System.nanoTime();
-                hitCount += runQuery(queries.get(index)).ids().length;
+                SearchResult result = ShardSearcher.runTasks(
+                                List.of(SearchTask.create(shards, queries.get(index), Double.POSITIVE_INFINITY)))
+                        .getFirst();
+                hitCount += Objects.requireNonNull(result.hits()).ids().length;
+                counts.addCounts(result.counts());
                 millis[index] = (System.nanoTime() - start) / 1e6;
             }
             means.append(
@@ -192,14 +203,40 @@ public final class ShardBenchmark implements Callable<Integer> {
         }
         Arrays.sort(millis);
         System.out.printf(
-                "%-8s mean ms%s, p50 %6.2f, p99 %6.2f; %5d hits, %5d reads, %6d KiB%n",
+                "%-8s mean ms%s, p50 %6.2f, p99 %6.2f; %5d hits, %5d reads, %6d KiB; rows: %8d filtered, %6d compared%n",
                 name,
                 means,
                 millis[millis.length / 2],
                 millis[millis.length * 99 / 100],
                 hitCount / millis.length,
                 readCount.get() / millis.length,
-                byteCount.get() / 1024 / millis.length);
+                byteCount.get() / 1024 / millis.length,
+                counts.getFilteredRowCount() / millis.length,
+                counts.getComparedRowCount() / millis.length);
+    }
+
+    /** Prints the throughput of each pass over {@code queries} in batches. */
+    private void measureBatches(List<Query> queries) throws IOException {
+        List<SearchTask> tasks = queries.stream()
+                .map(query -> SearchTask.create(shards, query, Double.POSITIVE_INFINITY))
+                .toList();
+        List<SearchResult> results = new ArrayList<>();
+        System.out.print("knn-10 in batches of " + BATCH_SIZE + ", queries/s:");
+        for (int pass = 0; pass < PASS_COUNT; pass++) {
+            results.clear();
+            long start = System.nanoTime();
+            for (int first = 0; first < tasks.size(); first += BATCH_SIZE) {
+                results.addAll(
+                        ShardSearcher.runTasks(tasks.subList(first, Math.min(tasks.size(), first + BATCH_SIZE))));
+            }
+            System.out.printf(" %.0f", tasks.size() * 1e9 / (System.nanoTime() - start));
+        }
+        System.out.println();
+        for (int index = 0; index < queries.size(); index++) {
+            if (!runQuery(queries.get(index)).equals(results.get(index).hits())) {
+                throw new IllegalStateException("the answer to query " + index + " differs in a batch");
+            }
+        }
     }
 
     /** Compares answers with the full scan, and times shard writing on the first rows of the same pass over the input. */

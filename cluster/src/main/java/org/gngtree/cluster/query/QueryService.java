@@ -2,6 +2,7 @@ package org.gngtree.cluster.query;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,6 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.ShardBound;
 
 /**
  * Answers queries on the node that receives them, from its own catalog replica and without a coordinator.
@@ -130,29 +130,21 @@ public final class QueryService {
     private Hits searchIndex(PinnedVersion pinned, Query query) {
         ManifestCache.LoadedManifest loaded =
                 manifests.getManifest(pinned.catalog(), pinned.version().buildId());
-        List<ShardBound> ranked = loaded.router().rankShards(query);
         HitAccumulator accumulator = new HitAccumulator(query);
-        int searchedCount = 0;
-        if (query instanceof Query.Knn knn) {
-            for (long rowCount = 0; rowCount < knn.k() && searchedCount < ranked.size(); searchedCount++) {
-                rowCount += loaded.manifest()
-                        .getPlan()
-                        .getRowCount(ranked.get(searchedCount).shard());
-            }
-            searchShards(pinned, query, ranked.subList(0, searchedCount), accumulator);
-        }
-        searchShards(pinned, query, ranked.subList(searchedCount, ranked.size()), accumulator);
+        BitSet seedShards = loaded.router().selectSeedShards(query);
+        searchShards(pinned, query, seedShards, accumulator);
+        BitSet shards =
+                loaded.router().selectShards(query, accumulator.getHits().getBound(query));
+        shards.andNot(seedShards);
+        searchShards(pinned, query, shards, accumulator);
         return accumulator.getHits();
     }
 
-    /** Searches those of {@code candidates} that the hits found so far do not exclude. */
-    private void searchShards(
-            PinnedVersion pinned, Query query, List<ShardBound> candidates, HitAccumulator accumulator) {
+    private void searchShards(PinnedVersion pinned, Query query, BitSet shards, HitAccumulator accumulator) {
         double bound = accumulator.getHits().getBound(query);
         byte[] queryBytes = query.toBytes();
-        List<String> shardNames = candidates.stream()
-                .filter(candidate -> candidate.lowerBound() <= bound)
-                .map(candidate -> BlobNames.getShardName(pinned.version().buildId(), candidate.shard()))
+        List<String> shardNames = shards.stream()
+                .mapToObj(shard -> BlobNames.getShardName(pinned.version().buildId(), shard))
                 .toList();
         Scatter<String, byte[]> scatter = new Scatter<>(
                 node.scheduler(),

@@ -25,7 +25,8 @@ import org.gngtree.core.shard.Shard;
  * The open shards of this worker.
  *
  * <p>The shards of the latest versions and of the running build are opened in advance, so that a new version is ready
- * before it takes traffic. Codes stay in memory up to a budget; beyond it a shard reads its codes from disk.
+ * before it takes traffic. Projected codes always stay in memory. The full codes, which are four times as large
+ * at 64 dimensions, do so up to a budget; beyond it a shard reads them from disk.
  */
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
@@ -40,7 +41,7 @@ public final class ShardCache {
     public ShardCache(NodeContext node, BlobStore store) {
         this.node = node;
         this.store = store;
-        this.budgetBytes = node.settings().memoryBytes() / 2;
+        this.budgetBytes = node.settings().memoryBytes() * 2 / 5;
     }
 
     /** Runs {@code search} as query work on the named shards, which stay open until it returns. */

@@ -3,7 +3,7 @@ package org.gngtree.core.filter;
 import org.gngtree.core.kernel.Kernels;
 
 /**
- * The inner loops of code construction and filtering. The two estimates depend on the vector width in their last bits.
+ * The inner loops of code construction and filtering. The two estimates and the distances to projected boxes depend on the vector width in their last bits.
  * All other results are the same in every implementation.
  */
 interface FilterKernels {
@@ -25,6 +25,9 @@ interface FilterKernels {
     double DOUBLE_ROUNDING_BIAS = 0x1.8p52;
 
     int MAX_TABLE_ENTRY = 255;
+
+    /** A projected coordinate is the sum of this many partial sums, which take the axes in turn. */
+    int PARTIAL_SUM_COUNT = 4;
 
     /** Estimates the squared distance from {@code vector} to the row at {@code values[offset]}. */
     double estimateSquaredDistance(float[] vector, float[] values, int offset);
@@ -55,4 +58,22 @@ interface FilterKernels {
      * {@link #MAX_TABLE_ENTRY}. The arrays must be padded.
      */
     long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold);
+
+    /**
+     * Returns the mask of the 64 bytes at {@code codes[offset]} whose two codes are each in the inclusive range between
+     * the same half of {@code firstCodePair} and of {@code lastCodePair}. The array must be padded.
+     */
+    long matchCodeRanges(byte[] codes, int offset, int firstCodePair, int lastCodePair);
+
+    /** Sets {@code differences[axis]} to {@code values[offset + axis] - origin[axis]}. */
+    void subtractOrigin(float[] values, int offset, float[] origin, float[] differences);
+
+    /** Stores the 16 dot products of {@code vector} with the directions of {@code basis} at {@code projected[offset]}. */
+    void projectVector(float[] vector, float[] basis, float[] projected, int offset);
+
+    /**
+     * For each box of 16 lower and 16 upper {@code bounds}, stores the squared distance from {@code point} to the box, and
+     * four times the squared distance to its centre, in arrays of zeros.
+     */
+    void measureProjectedBoxes(float[] point, float[] bounds, float[] boxDistances, float[] centreDistances);
 }

@@ -35,7 +35,18 @@ public final class LeafCodes {
         return -1L >>> (BLOCK_ROW_COUNT - rowCount);
     }
 
-    /** Allocates an array for {@code size} bytes of codes, with the padding that {@link CodeFilter} requires. */
+    public static int getBlockCount(int rowCount) {
+        return (rowCount + BLOCK_ROW_COUNT - 1) / BLOCK_ROW_COUNT;
+    }
+
+    /** Sets one mask per block to all rows of a leaf of {@code rowCount} rows. */
+    public static void selectAllRows(int rowCount, long[] masks) {
+        for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
+            masks[row / BLOCK_ROW_COUNT] = getRowMask(Math.min(BLOCK_ROW_COUNT, rowCount - row));
+        }
+    }
+
+    /** Allocates an array for {@code size} bytes of codes, with the padding that a {@link LeafFilter} requires. */
     public static byte[] allocateCodes(int size) {
         return new byte[size + FilterKernels.ARRAY_PADDING];
     }

@@ -1,5 +1,6 @@
 package org.gngtree.core.filter;
 
+import java.util.List;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.tree.Hyperbox;
 
@@ -19,6 +20,22 @@ public record Region(Hyperbox box, float[] centre, double radius) {
             FilterKernels.SELECTED.addRow(rows.getValues(), row * sums.length, sums);
         }
         return createPoint(box, sums, rowCount).extendBall(rows, firstRow, rowCount);
+    }
+
+    /** Returns a region that contains all {@code regions}, of which there is at least one. */
+    public static Region encloseRegions(List<Region> regions) {
+        Hyperbox box = regions.getFirst().box;
+        double[] sums = new double[box.lower().length];
+        for (Region region : regions) {
+            box = box.merge(region.box);
+            FilterKernels.SELECTED.addRow(region.centre, 0, sums);
+        }
+        float[] centre = createPoint(box, sums, regions.size()).centre;
+        double radius = 0;
+        for (Region region : regions) {
+            radius = Math.max(radius, region.computeEnclosingRadius(centre));
+        }
+        return new Region(box, centre, radius);
     }
 
     /** Returns a region whose ball has radius zero and is centred on the mean of rows with these coordinate sums. */

@@ -94,4 +94,67 @@ final class ScalarFilterKernels implements FilterKernels {
         }
         return mask;
     }
+
+    @Override
+    public long matchCodeRanges(byte[] codes, int offset, int firstCodePair, int lastCodePair) {
+        long mask = 0;
+        for (int row = 0; row < LeafCodes.BLOCK_ROW_COUNT; row++) {
+            int lowCode = codes[offset + row] & LeafCodes.CODE_MASK;
+            int codePair = Byte.toUnsignedInt(codes[offset + row]);
+            boolean matches = lowCode >= (firstCodePair & LeafCodes.CODE_MASK)
+                    && lowCode <= (lastCodePair & LeafCodes.CODE_MASK)
+                    && codePair >= firstCodePair
+                    && codePair <= lastCodePair;
+            mask |= (matches ? 1L : 0L) << row;
+        }
+        return mask;
+    }
+
+    @Override
+    public void subtractOrigin(float[] values, int offset, float[] origin, float[] differences) {
+        subtractOriginFrom(0, values, offset, origin, differences);
+    }
+
+    static void subtractOriginFrom(int firstAxis, float[] values, int offset, float[] origin, float[] differences) {
+        for (int axis = firstAxis; axis < origin.length; axis++) {
+            differences[axis] = values[offset + axis] - origin[axis];
+        }
+    }
+
+    @Override
+    public void projectVector(float[] vector, float[] basis, float[] projected, int offset) {
+        int count = Projection.DIRECTION_COUNT;
+        for (int direction = 0; direction < count; direction++) {
+            float sum0 = 0;
+            float sum1 = 0;
+            float sum2 = 0;
+            float sum3 = 0;
+            for (int axis = 0; axis < vector.length; axis += PARTIAL_SUM_COUNT) {
+                int index = axis * count + direction;
+                sum0 += basis[index] * vector[axis];
+                sum1 += basis[index + count] * vector[axis + 1];
+                sum2 += basis[index + 2 * count] * vector[axis + 2];
+                sum3 += basis[index + 3 * count] * vector[axis + 3];
+            }
+            projected[offset + direction] = (sum0 + sum1) + (sum2 + sum3);
+        }
+    }
+
+    @Override
+    public void measureProjectedBoxes(float[] point, float[] bounds, float[] boxDistances, float[] centreDistances) {
+        for (int box = 0; box < boxDistances.length; box++) {
+            int offset = box * ProjectedCodes.BOUNDS_PER_LEAF;
+            float boxSum = 0;
+            float centreSum = 0;
+            for (int direction = 0; direction < point.length; direction++) {
+                float below = bounds[offset + direction] - point[direction];
+                float above = point[direction] - bounds[offset + point.length + direction];
+                float gap = Math.max(0, Math.max(below, above));
+                boxSum += gap * gap;
+                centreSum += (below - above) * (below - above);
+            }
+            boxDistances[box] = boxSum;
+            centreDistances[box] = centreSum;
+        }
+    }
 }

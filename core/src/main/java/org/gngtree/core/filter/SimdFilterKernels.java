@@ -181,4 +181,70 @@ final class SimdFilterKernels implements FilterKernels {
         }
         return sums.compare(VectorOperators.ULE, (byte) threshold).toLong();
     }
+
+    @Override
+    public long matchCodeRanges(byte[] codes, int offset, int firstCodePair, int lastCodePair) {
+        // Once the low code is in its range, comparing whole bytes decides the high code.
+        int spans = lastCodePair - firstCodePair;
+        long mask = 0;
+        for (int row = 0; row < LeafCodes.BLOCK_ROW_COUNT; row += BYTES.length()) {
+            ByteVector steps = ByteVector.fromArray(BYTES, codes, offset + row).sub((byte) firstCodePair);
+            long lowMask = steps.and((byte) LeafCodes.CODE_MASK)
+                    .compare(VectorOperators.ULE, (byte) (spans & LeafCodes.CODE_MASK))
+                    .toLong();
+            mask |= (lowMask & steps.compare(VectorOperators.ULE, (byte) spans).toLong()) << row;
+        }
+        return mask;
+    }
+
+    @Override
+    public void subtractOrigin(float[] values, int offset, float[] origin, float[] differences) {
+        int axis = 0;
+        for (; axis < FLOATS.loopBound(origin.length); axis += FLOATS.length()) {
+            FloatVector.fromArray(FLOATS, values, offset + axis)
+                    .sub(FloatVector.fromArray(FLOATS, origin, axis))
+                    .intoArray(differences, axis);
+        }
+        ScalarFilterKernels.subtractOriginFrom(axis, values, offset, origin, differences);
+    }
+
+    @Override
+    public void projectVector(float[] vector, float[] basis, float[] projected, int offset) {
+        int count = Projection.DIRECTION_COUNT;
+        for (int direction = 0; direction < count; direction += FLOATS.length()) {
+            FloatVector sums0 = FloatVector.zero(FLOATS);
+            FloatVector sums1 = sums0;
+            FloatVector sums2 = sums0;
+            FloatVector sums3 = sums0;
+            for (int axis = 0; axis < vector.length; axis += PARTIAL_SUM_COUNT) {
+                int index = axis * count + direction;
+                sums0 = sums0.add(FloatVector.fromArray(FLOATS, basis, index).mul(vector[axis]));
+                sums1 = sums1.add(
+                        FloatVector.fromArray(FLOATS, basis, index + count).mul(vector[axis + 1]));
+                sums2 = sums2.add(
+                        FloatVector.fromArray(FLOATS, basis, index + 2 * count).mul(vector[axis + 2]));
+                sums3 = sums3.add(
+                        FloatVector.fromArray(FLOATS, basis, index + 3 * count).mul(vector[axis + 3]));
+            }
+            sums0.add(sums1).add(sums2.add(sums3)).intoArray(projected, offset + direction);
+        }
+    }
+
+    @Override
+    public void measureProjectedBoxes(float[] point, float[] bounds, float[] boxDistances, float[] centreDistances) {
+        int count = Projection.DIRECTION_COUNT;
+        for (int direction = 0; direction < count; direction += FLOATS.length()) {
+            FloatVector coordinates = FloatVector.fromArray(FLOATS, point, direction);
+            for (int box = 0; box < boxDistances.length; box++) {
+                int offset = box * ProjectedCodes.BOUNDS_PER_LEAF + direction;
+                FloatVector below =
+                        FloatVector.fromArray(FLOATS, bounds, offset).sub(coordinates);
+                FloatVector above = coordinates.sub(FloatVector.fromArray(FLOATS, bounds, offset + count));
+                FloatVector doubledGaps = below.add(below.abs()).add(above.add(above.abs()));
+                FloatVector doubledOffsets = below.sub(above);
+                boxDistances[box] += doubledGaps.mul(doubledGaps).reduceLanes(VectorOperators.ADD) / 4;
+                centreDistances[box] += doubledOffsets.mul(doubledOffsets).reduceLanes(VectorOperators.ADD);
+            }
+        }
+    }
 }

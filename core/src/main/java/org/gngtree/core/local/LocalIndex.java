@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
@@ -16,7 +17,6 @@ import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.ShardBound;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.shard.Manifest;
@@ -109,29 +109,28 @@ public final class LocalIndex implements Closeable {
         if (threadCount <= 1 || shards.size() <= 1) {
             return ShardSearcher.search(shards, query, Double.POSITIVE_INFINITY);
         }
-        List<ShardBound> ranking = router.rankShards(query);
-        List<Hits> parts = new ArrayList<>();
-        if (query instanceof Query.Knn) {
-            parts.add(ShardSearcher.search(
-                    List.of(shards.get(ranking.getFirst().shard())), query, Double.POSITIVE_INFINITY));
-        }
-        double bound = Hits.merge(query, parts).getBound(query);
-        List<Shard> remaining = ranking.stream()
-                .skip(parts.size())
-                .filter(entry -> entry.lowerBound() <= bound)
-                .map(entry -> shards.get(entry.shard()))
-                .toList();
+        BitSet seedShards = router.selectSeedShards(query);
+        Hits seedHits = ShardSearcher.search(listShards(seedShards), query, Double.POSITIVE_INFINITY);
+        double bound = seedHits.getBound(query);
+        BitSet remainingShards = router.selectShards(query, bound);
+        remainingShards.andNot(seedShards);
+        List<Shard> remaining = listShards(remainingShards);
+        List<Hits> parts = new ArrayList<>(List.of(seedHits));
         parts.addAll(searchInParallel(remaining, query, bound, Math.min(threadCount, remaining.size())));
         return Hits.merge(query, parts);
     }
 
-    private static List<Hits> searchInParallel(List<Shard> rankedShards, Query query, double bound, int taskCount)
+    private List<Shard> listShards(BitSet indexes) {
+        return indexes.stream().mapToObj(shards::get).toList();
+    }
+
+    private static List<Hits> searchInParallel(List<Shard> selectedShards, Query query, double bound, int taskCount)
             throws IOException {
         List<Future<Hits>> tasks = new ArrayList<>();
         for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
             List<Shard> group = IntStream.iterate(
-                            taskIndex, rank -> rank < rankedShards.size(), rank -> rank + taskCount)
-                    .mapToObj(rankedShards::get)
+                            taskIndex, index -> index < selectedShards.size(), index -> index + taskCount)
+                    .mapToObj(selectedShards::get)
                     .toList();
             FutureTask<Hits> task = new FutureTask<>(() -> ShardSearcher.search(group, query, bound));
             Thread.startVirtualThread(task);

@@ -1,9 +1,8 @@
 package org.gngtree.core.search;
 
 import java.io.IOException;
-import java.util.BitSet;
-import org.gngtree.core.filter.CodeFilter;
 import org.gngtree.core.filter.LeafCodes;
+import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.shard.RepeatedRow;
 import org.gngtree.core.shard.ShardNode;
@@ -15,68 +14,79 @@ import org.jspecify.annotations.Nullable;
  * and measures them. Not thread-safe.
  */
 final class LeafScanner {
-    /** Candidates this close share a read. Smaller gaps save 2% of the time on cached files and double the read count. */
-    private static final int MAX_GAP_BYTES = 64 * 1024;
+    /** Candidates this close share a read. See journal/query-speed.md for other gaps. */
+    private static final int MAX_GAP_BYTES = 16 * 1024;
 
     private final QueryShape shape;
     private final HitCollector collector;
-    private final CodeFilter filter;
-    private final RecordReader reader = new RecordReader();
+    private final SearchCounts counts;
+    private final LeafFilter filter;
+    private final RecordReader reader;
     private final float[] rowValues;
-    private final BitSet candidates = new BitSet();
+    private long[] masks = {};
+    private int[] candidates = {};
     private StoredSubtree.@Nullable CodeSlice codeSlice;
 
-    LeafScanner(QueryShape shape, HitCollector collector, int dimension) {
+    LeafScanner(QueryShape shape, HitCollector collector, SearchCounts counts, RecordReader reader, int dimension) {
         this.shape = shape;
         this.collector = collector;
-        this.filter = new CodeFilter(dimension);
+        this.counts = counts;
+        this.reader = reader;
+        this.filter = shape.createFilter();
         this.rowValues = new float[dimension];
     }
 
-    /** Scans a leaf whose {@code lowerBound} the collector accepts. */
-    void scanLeaf(StoredSubtree subtree, ShardNode leaf, double lowerBound) throws IOException {
-        selectCandidates(subtree, leaf);
-        offerCandidates(subtree, leaf, lowerBound);
+    /** Returns the array in which the caller selects the rows of the next leaf, with one mask per code block. */
+    long[] getMasks(int rowCount) {
+        if (rowCount > candidates.length) {
+            masks = new long[2 * LeafCodes.getBlockCount(rowCount)];
+            candidates = new int[masks.length * LeafCodes.BLOCK_ROW_COUNT];
+        }
+        return masks;
     }
 
-    private void selectCandidates(StoredSubtree subtree, ShardNode leaf) throws IOException {
+    /** Scans the selected rows of a leaf whose {@code lowerBound} the collector accepts. Returns whether it read any. */
+    boolean scanLeaf(StoredSubtree subtree, ShardNode leaf, double lowerBound) throws IOException {
+        excludeRepeatedRow(leaf);
         double limit = collector.getDistanceLimit();
-        StoredSubtree.CodeSlice slice = null;
         if (limit < Double.POSITIVE_INFINITY) {
-            shape.prepareFilter(filter, leaf.region(), limit);
-            slice = subtree.loadCodes(leaf, codeSlice);
+            StoredSubtree.CodeSlice slice = subtree.loadCodes(leaf, codeSlice);
             codeSlice = slice;
+            filter.filterLeaf(leaf.region(), limit, slice.codes(), slice.offset(), leaf.rowCount(), masks);
         }
+        int candidateCount = 0;
+        for (int block = 0; block < LeafCodes.getBlockCount(leaf.rowCount()); block++) {
+            int firstRow = leaf.firstRow() + block * LeafCodes.BLOCK_ROW_COUNT;
+            for (long mask = masks[block]; mask != 0; mask &= mask - 1) {
+                candidates[candidateCount++] = firstRow + Long.numberOfTrailingZeros(mask);
+            }
+        }
+        offerCandidates(subtree, leaf, lowerBound, candidateCount);
+        return candidateCount > 0;
+    }
+
+    private void excludeRepeatedRow(ShardNode leaf) {
         RepeatedRow repeatedRow = leaf.repeatedRow();
-        long[] excludedMasks = (repeatedRow == null
-                        || collector.canAccept(leaf.minId(), leaf.maxId(), shape.measureRow(repeatedRow.values(), 0)))
-                ? null
-                : repeatedRow.masks();
-        candidates.clear();
-        int bytesPerRow = LeafCodes.getBytesPerRow(rowValues.length);
-        for (int firstRow = 0; firstRow < leaf.rowCount(); firstRow += LeafCodes.BLOCK_ROW_COUNT) {
-            int rowCount = Math.min(LeafCodes.BLOCK_ROW_COUNT, leaf.rowCount() - firstRow);
-            long mask = LeafCodes.getRowMask(rowCount);
-            if (excludedMasks != null) {
-                mask &= ~excludedMasks[firstRow / LeafCodes.BLOCK_ROW_COUNT];
-            }
-            if (slice != null && mask != 0) {
-                mask = filter.filterBlock(slice.codes(), slice.offset() + firstRow * bytesPerRow, rowCount, mask);
-            }
-            for (; mask != 0; mask &= mask - 1) {
-                candidates.set(firstRow + Long.numberOfTrailingZeros(mask));
+        if (repeatedRow != null
+                && !collector.canAccept(leaf.minId(), leaf.maxId(), shape.measureRow(repeatedRow.values(), 0))) {
+            for (int block = 0; block < repeatedRow.masks().length; block++) {
+                masks[block] &= ~repeatedRow.masks()[block];
             }
         }
     }
 
-    private void offerCandidates(StoredSubtree subtree, ShardNode leaf, double lowerBound) throws IOException {
+    private void offerCandidates(StoredSubtree subtree, ShardNode leaf, double lowerBound, int candidateCount)
+            throws IOException {
         int loadedEnd = 0;
-        for (int row = candidates.nextSetBit(0); row >= 0; row = candidates.nextSetBit(row + 1)) {
+        for (int index = 0; index < candidateCount; index++) {
+            int row = candidates[index];
             if (row >= loadedEnd) {
-                loadedEnd = findReadEnd(subtree, row);
-                subtree.loadRows(reader, leaf.firstRow() + row, leaf.firstRow() + loadedEnd);
+                loadedEnd = findReadEnd(subtree, index, candidateCount);
+                subtree.loadRows(reader, row, loadedEnd);
+                counts.countRead(loadedEnd - row);
             }
-            long id = subtree.decodeRow(reader, leaf.firstRow() + row, rowValues);
+            long id = subtree.decodeRow(reader, row, rowValues);
+            counts.countComparison();
             collector.offerHit(id, shape.measureRow(rowValues, 0));
             // Ids ascend within a leaf, so all later rows have ids above this one.
             if (!collector.canAccept(id + 1, leaf.maxId(), lowerBound)) {
@@ -85,14 +95,14 @@ final class LeafScanner {
         }
     }
 
-    private int findReadEnd(StoredSubtree subtree, int firstRow) {
+    private int findReadEnd(StoredSubtree subtree, int firstIndex, int candidateCount) {
         int maxGapRowCount = MAX_GAP_BYTES / subtree.getRowSize();
-        int maxLoadCount = subtree.getMaxLoadCount();
-        int endRow = firstRow + 1;
-        for (int row = candidates.nextSetBit(endRow);
-                row >= 0 && row - endRow <= maxGapRowCount && row - firstRow < maxLoadCount;
-                row = candidates.nextSetBit(endRow)) {
-            endRow = row + 1;
+        int maxEndRow = candidates[firstIndex] + subtree.getMaxLoadCount();
+        int endRow = candidates[firstIndex] + 1;
+        for (int index = firstIndex + 1;
+                index < candidateCount && candidates[index] - endRow <= maxGapRowCount && candidates[index] < maxEndRow;
+                index++) {
+            endRow = candidates[index] + 1;
         }
         return endRow;
     }

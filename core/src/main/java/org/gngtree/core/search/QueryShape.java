@@ -1,6 +1,8 @@
 package org.gngtree.core.search;
 
-import org.gngtree.core.filter.CodeFilter;
+import org.gngtree.core.filter.BallFilter;
+import org.gngtree.core.filter.BoxFilter;
+import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.filter.ReferenceDistance;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.tree.Hyperbox;
@@ -26,8 +28,7 @@ sealed interface QueryShape {
     /** See {@link Region#tightenLowerBound}. */
     double tightenLowerBound(Region region, double lowerBound, double limit);
 
-    /** Prepares {@code filter} for a leaf whose lower bound is at most the finite {@code limit}. */
-    void prepareFilter(CodeFilter filter, Region leaf, double limit);
+    LeafFilter createFilter();
 
     /**
      * The squared distances from a query to a region.
@@ -56,8 +57,8 @@ sealed interface QueryShape {
         }
 
         @Override
-        public void prepareFilter(CodeFilter filter, Region leaf, double limit) {
-            filter.prepareBall(leaf, vector, limit);
+        public LeafFilter createFilter() {
+            return new BallFilter(vector);
         }
     }
 
@@ -85,8 +86,8 @@ sealed interface QueryShape {
         }
 
         @Override
-        public void prepareFilter(CodeFilter filter, Region leaf, double limit) {
-            filter.prepareBox(leaf, box);
+        public LeafFilter createFilter() {
+            return new BoxFilter(box);
         }
     }
 }

@@ -3,6 +3,7 @@ package org.gngtree.core.search;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,9 +20,9 @@ import org.gngtree.core.tree.TreeNode;
 final class SearchWarmUp {
     private static final int DIMENSION = 64;
     private static final int LEAF_COUNT = 32;
-    private static final int LEAF_SIZE = 100;
-    private static final int WRITE_COUNT = 8;
-    private static final int QUERY_COUNT = 400;
+    private static final int LEAF_SIZE = 150;
+    private static final int WRITE_COUNT = 4;
+    private static final int BATCH_COUNT = 200;
     private static final String INSTANCE_ID = "warm-up";
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
@@ -32,24 +33,34 @@ final class SearchWarmUp {
             return;
         }
         SplittableRandom random = new SplittableRandom(1);
-        Subtree subtree = createSubtree(random);
+        List<Subtree> subtrees =
+                List.of(createSubtree(random, true), createSubtree(random, true), createSubtree(random, false));
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try {
             for (int index = 0; index < WRITE_COUNT; index++) {
                 file.reset();
-                ShardWriter.write(file, INSTANCE_ID, List.of(subtree));
+                ShardWriter.write(file, INSTANCE_ID, subtrees);
             }
             List<Shard> shards = List.of(Shard.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, true));
-            for (int index = 0; index < QUERY_COUNT; index++) {
-                ShardSearcher.search(shards, createQuery(random, index), Double.POSITIVE_INFINITY);
+            for (int index = 0; index < BATCH_COUNT; index++) {
+                List<SearchTask> tasks = new ArrayList<>();
+                while (tasks.size() <= index % 3) {
+                    Query query = Query.fromBytes(createQuery(random).toBytes());
+                    tasks.add(SearchTask.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
+                }
+                ShardSearcher.runTasks(tasks);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("an in-memory shard cannot fail", exception);
         }
     }
 
-    private static Subtree createSubtree(SplittableRandom random) {
-        RowBlock rows = RowBlock.wrap(DIMENSION, 0, drawValues(random, LEAF_COUNT * LEAF_SIZE * DIMENSION, 0, 1));
+    /** Only rows whose variance is concentrated get projected codes. */
+    private static Subtree createSubtree(SplittableRandom random, boolean isConcentrated) {
+        RowBlock rows = new RowBlock(DIMENSION, LEAF_COUNT * LEAF_SIZE);
+        for (int row = 0; row < LEAF_COUNT * LEAF_SIZE; row++) {
+            rows.addRow(row, drawVector(random, row / LEAF_SIZE, isConcentrated), 0);
+        }
         List<TreeNode> leaves = IntStream.range(0, LEAF_COUNT)
                 .mapToObj(leaf -> TreeNode.createLeaf(leaf, rows, leaf * LEAF_SIZE, LEAF_SIZE))
                 .toList();
@@ -57,20 +68,30 @@ final class SearchWarmUp {
                 TreeNode.createInnerNode(0, Splitter.ofIdRanges(0, rows.getRowCount() - 1, LEAF_COUNT), leaves), rows);
     }
 
-    private static Query createQuery(SplittableRandom random, int index) {
-        return switch (index % 8) {
-            case 0 ->
-                new Query.Box(drawValues(random, DIMENSION, 0, 0.1f), drawValues(random, DIMENSION, 0.9f, 1), -1, 100);
-            case 1 -> new Query.Radius(drawValues(random, DIMENSION, 0, 1), 2.5, -1, 100);
-            default -> new Query.Knn(drawValues(random, DIMENSION, 0, 1), 2);
+    private static Query createQuery(SplittableRandom random) {
+        float[] vector = drawVector(random, random.nextInt(2 * LEAF_COUNT), random.nextInt(8) > 0);
+        return switch (random.nextInt(4)) {
+            case 0 -> new Query.Box(shiftVector(vector, -0.6f), shiftVector(vector, 0.6f), -1, 100);
+            case 1 -> new Query.Radius(vector, 0.8, -1, 100);
+            default -> new Query.Knn(vector, 20);
         };
     }
 
-    private static float[] drawValues(SplittableRandom random, int count, float lower, float upper) {
-        float[] values = new float[count];
-        for (int index = 0; index < count; index++) {
-            values[index] = random.nextFloat(lower, upper);
+    /** Leaves lie along axis 0 and overlap, so that every pruning test has both outcomes. */
+    private static float[] drawVector(SplittableRandom random, int leaf, boolean isConcentrated) {
+        float[] vector = new float[DIMENSION];
+        for (int axis = 0; axis < DIMENSION; axis++) {
+            vector[axis] = (float) random.nextGaussian(0, (isConcentrated && axis >= 12) ? 0.02 : 0.25);
         }
-        return values;
+        vector[0] += (float) leaf / LEAF_COUNT * (isConcentrated ? 4 : 1);
+        return vector;
+    }
+
+    private static float[] shiftVector(float[] vector, float offset) {
+        float[] shifted = new float[vector.length];
+        for (int axis = 0; axis < vector.length; axis++) {
+            shifted[axis] = vector[axis] + offset;
+        }
+        return shifted;
     }
 }

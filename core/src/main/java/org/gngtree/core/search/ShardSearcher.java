@@ -1,29 +1,21 @@
 package org.gngtree.core.search;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Map;
+import java.util.Objects;
+import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.shard.Shard;
-import org.gngtree.core.shard.ShardNode;
 import org.gngtree.core.shard.StoredSubtree;
 
-/**
- * Exact search over open shards: one best-first traversal of all their subtrees, pruned by hyperbox, ball and id range.
- * Thread-safe.
- */
+/** Exact search over open shards, one subtree at a time. Thread-safe. */
 public final class ShardSearcher {
-    private final QueryShape shape;
-    private final boolean nearestFirst;
-    private final HitCollector collector;
-    private final LeafScanner scanner;
-    private final PriorityQueue<Visit> visits = new PriorityQueue<>();
+    /** Each task of a batch searches this many of its nearest subtrees first, so that it has a bound for the rest. */
+    private static final int SEED_SUBTREE_COUNT = 2;
 
-    private ShardSearcher(Query query, double bound) {
-        shape = QueryShape.of(query);
-        nearestFirst = query instanceof Query.Knn;
-        collector = new HitCollector(query, bound);
-        scanner = new LeafScanner(shape, collector, query.getDimension());
-    }
+    private ShardSearcher() {}
 
     /**
      * Returns the answer over {@code shards}.
@@ -32,14 +24,43 @@ public final class ShardSearcher {
      * @throws CorruptDataException if bytes that the answer depends on are damaged
      */
     public static Hits search(List<Shard> shards, Query query, double bound) throws IOException {
-        ShardSearcher searcher = new ShardSearcher(query, bound);
-        for (Shard shard : shards) {
-            query.checkDimension(shard.getDimension());
-            for (StoredSubtree subtree : shard.getSubtrees()) {
-                searcher.enqueueNode(subtree, subtree.getRoot());
+        return Objects.requireNonNull(runTasks(List.of(SearchTask.create(shards, query, bound)))
+                .getFirst()
+                .hits());
+    }
+
+    /**
+     * Returns one result per task. All tasks visit a subtree in turn, while its codes are in the processor's cache.
+     *
+     * @throws CorruptDataException if bytes that an answer depends on are damaged
+     */
+    public static List<SearchResult> runTasks(List<SearchTask> tasks) throws IOException {
+        RecordReader reader = new RecordReader();
+        List<TaskSearcher> searchers = new ArrayList<>();
+        Map<StoredSubtree, List<TaskSearcher>> visitors = new LinkedHashMap<>();
+        for (SearchTask task : tasks) {
+            TaskSearcher searcher = new TaskSearcher(task, reader);
+            searchers.add(searcher);
+            List<StoredSubtree> subtrees = searcher.rankSubtrees();
+            for (int rank = 0; rank < subtrees.size(); rank++) {
+                if (rank < SEED_SUBTREE_COUNT) {
+                    searcher.searchSubtree(subtrees.get(rank), true);
+                } else {
+                    visitors.computeIfAbsent(subtrees.get(rank), _ -> new ArrayList<>())
+                            .add(searcher);
+                }
             }
         }
-        return searcher.visitNodes();
+        for (Map.Entry<StoredSubtree, List<TaskSearcher>> entry : visitors.entrySet()) {
+            for (TaskSearcher searcher : entry.getValue()) {
+                searcher.searchSubtree(entry.getKey(), false);
+            }
+        }
+        List<SearchResult> results = new ArrayList<>();
+        for (TaskSearcher searcher : searchers) {
+            results.add(searcher.getResult());
+        }
+        return results;
     }
 
     /**
@@ -48,45 +69,5 @@ public final class ShardSearcher {
      */
     public static void warmUp() {
         SearchWarmUp.runOnce();
-    }
-
-    private Hits visitNodes() throws IOException {
-        for (Visit visit = visits.poll(); visit != null; visit = visits.poll()) {
-            ShardNode node = visit.node;
-            if (!collector.canAccept(node.minId(), node.maxId(), visit.lowerBound)) {
-                continue;
-            }
-            double lowerBound = shape.tightenLowerBound(node.region(), visit.lowerBound, collector.getDistanceLimit());
-            if (!collector.canAccept(node.minId(), node.maxId(), lowerBound)) {
-                continue;
-            }
-            if (node.isLeaf()) {
-                scanner.scanLeaf(visit.subtree, node, lowerBound);
-            }
-            for (ShardNode child : node.children()) {
-                enqueueNode(visit.subtree, child);
-            }
-        }
-        return collector.toHits();
-    }
-
-    /**
-     * For kNN, leaves are visited by centre distance: their lower bounds are mostly near zero, and finding near rows early
-     * tightens the limit that decides which rows are read. Range queries visit small ids first, for their page limit.
-     */
-    private void enqueueNode(StoredSubtree subtree, ShardNode node) {
-        QueryShape.RegionDistance distance = shape.measureRegion(node.region());
-        if (collector.canAccept(node.minId(), node.maxId(), distance.lowerBound())) {
-            double nearness = node.isLeaf() ? distance.centreDistance() : distance.lowerBound();
-            visits.add(new Visit(nearestFirst ? nearness : 0, node.minId(), distance.lowerBound(), subtree, node));
-        }
-    }
-
-    private record Visit(double priority, long minId, double lowerBound, StoredSubtree subtree, ShardNode node)
-            implements Comparable<Visit> {
-        @Override
-        public int compareTo(Visit other) {
-            return priority == other.priority ? Long.compare(minId, other.minId) : priority < other.priority ? -1 : 1;
-        }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.filter.LeafCodes;
+import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.io.SectionReader;
 
 /**
@@ -63,7 +64,7 @@ public final class Shard implements Closeable {
 
     /** Estimates {@link #getMemoryBytes} with resident codes, before the shard exists. */
     public static long estimateResidentBytes(long rowCount, int dimension) {
-        return rowCount * LeafCodes.getBytesPerRow(dimension)
+        return rowCount * (LeafCodes.getBytesPerRow(dimension) + ProjectedCodes.BYTES_PER_ROW)
                 + Math.ceilDiv(rowCount, ESTIMATED_ROWS_PER_NODE) * ShardNode.estimateNodeBytes(dimension);
     }
 

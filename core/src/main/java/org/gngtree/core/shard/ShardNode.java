@@ -3,6 +3,7 @@ package org.gngtree.core.shard;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.Region;
@@ -43,6 +44,17 @@ public record ShardNode(
     /** Returns this node and its descendants in depth-first order. */
     Stream<ShardNode> streamNodes() {
         return Stream.concat(Stream.of(this), children.stream().flatMap(ShardNode::streamNodes));
+    }
+
+    /** Returns the leaves below this node in row order. */
+    List<ShardNode> listLeaves() {
+        return streamNodes().filter(ShardNode::isLeaf).toList();
+    }
+
+    /** Returns the first row of each leaf below this node, then the row after the last leaf. */
+    int[] listLeafStarts() {
+        return IntStream.concat(listLeaves().stream().mapToInt(ShardNode::firstRow), IntStream.of(firstRow + rowCount))
+                .toArray();
     }
 
     /** Returns the size of a node that has no repeated row, in memory. */

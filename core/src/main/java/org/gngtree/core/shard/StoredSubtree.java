@@ -1,9 +1,11 @@
 package org.gngtree.core.shard;
 
 import java.io.IOException;
+import java.util.List;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.filter.LeafCodes;
+import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.Checksums;
 import org.gngtree.core.io.RecordReader;
@@ -19,6 +21,8 @@ public final class StoredSubtree {
     private final int codeBytesPerRow;
     private final long codePosition;
     private final byte @Nullable [] residentCodes;
+    private final List<ShardNode> leaves;
+    private final @Nullable ProjectedCodes projectedCodes;
 
     /** Reads the node frame at the position of {@code reader}, and leaves it at the splitter frame. */
     StoredSubtree(ByteSource source, SectionReader reader, int dimension, boolean loadCodes) throws IOException {
@@ -28,11 +32,26 @@ public final class StoredSubtree {
         rowLayout = reader.skipRecords(rowFormat.getRecordSize(), root.rowCount());
         codeBytesPerRow = LeafCodes.getBytesPerRow(dimension);
         codePosition = reader.skipBytes(getCodeSize(root));
+        leaves = root.listLeaves();
+        byte[] projectedBytes = reader.readFrame();
+        projectedCodes = projectedBytes.length == 0
+                ? null
+                : new ProjectedCodes(projectedBytes, root.region(), root.listLeafStarts());
         residentCodes = loadCodes ? readAllCodes() : null;
     }
 
     public ShardNode getRoot() {
         return root;
+    }
+
+    /** Returns the leaves in row order. */
+    public List<ShardNode> getLeaves() {
+        return leaves;
+    }
+
+    /** Returns the projected codes, which are always resident, or null if the subtree has none. */
+    public @Nullable ProjectedCodes getProjectedCodes() {
+        return projectedCodes;
     }
 
     /**
@@ -78,6 +97,7 @@ public final class StoredSubtree {
     long getMemoryBytes() {
         long nodeBytes = ShardNode.estimateNodeBytes(rowFormat.dimension());
         return (residentCodes == null ? 0 : residentCodes.length)
+                + (projectedCodes == null ? 0 : projectedCodes.getMemoryBytes())
                 + root.streamNodes()
                         .mapToLong(node -> nodeBytes + node.getRepeatedRowSize())
                         .sum();
@@ -86,7 +106,7 @@ public final class StoredSubtree {
     private byte[] readAllCodes() throws IOException {
         byte[] codes = LeafCodes.allocateCodes(getCodeSize(root));
         SectionReader.readBytes(source, codePosition, codes, getCodeSize(root));
-        for (ShardNode leaf : root.streamNodes().filter(ShardNode::isLeaf).toList()) {
+        for (ShardNode leaf : leaves) {
             checkCodes(leaf, codes, getCodeOffset(leaf));
         }
         return codes;

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.LeafCodes;
+import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.Splitter;
@@ -36,6 +37,7 @@ final class SubtreeVerifier {
     private final Deque<Assignment> assignments = new ArrayDeque<>();
     private final Deque<Bounds> enclosingBounds = new ArrayDeque<>();
     private long rowChecksum;
+    private int leafIndex;
 
     /** @param splitters the inner nodes' splitters in depth-first order */
     SubtreeVerifier(UpperTree upperTree, StoredSubtree subtree, ByteBuffer splitters, Consumer<String> reporter) {
@@ -53,6 +55,10 @@ final class SubtreeVerifier {
             Splitter splitter = Objects.requireNonNull(upperTree.getSplitter(parent));
             assignments.add(new Assignment(
                     "upper node " + parent, splitter, Arrays.binarySearch(upperTree.getChildLabels(parent), child)));
+        }
+        ProjectedCodes projectedCodes = subtree.getProjectedCodes();
+        if (projectedCodes != null && !projectedCodes.getProjection().isValid()) {
+            reporter.accept("the projection can lengthen a vector");
         }
         NodeSpec spec = upperTree.getSpec(label);
         enclosingBounds.add(new Bounds("the manifest", expected.region(), spec.minId(), spec.maxId()));
@@ -108,6 +114,10 @@ final class SubtreeVerifier {
         enclosingBounds.forEach(bounds -> checkBounds(bounds, rowBox, path));
         assignments.forEach(assignment -> checkAssignment(assignment, path));
         checkCodes(leaf, path);
+        ProjectedCodes projectedCodes = subtree.getProjectedCodes();
+        if (projectedCodes != null && !projectedCodes.matchesLeaf(leafIndex++, leafRows)) {
+            reporter.accept("the projected codes of leaf " + path + " differ from its rows");
+        }
         if (!Objects.equals(leaf.repeatedRow(), RepeatedRow.find(leafRows, 0, rowCount))) {
             reporter.accept("the repeated row of leaf " + path + " differs from its rows");
         }

@@ -3,8 +3,11 @@ package org.gngtree.core.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.RowChecksum;
@@ -14,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Holds every search path to an independent scan on seeded inputs: one traversal of all shards, the routed search that a
+ * Holds every search path to an independent scan on seeded inputs: one traversal of all shards, a batch, the routed search that a
  * cluster runs, and the full scan. Each index must also pass verification.
  */
 class ExactSearchTest {
@@ -62,9 +65,13 @@ class ExactSearchTest {
         List<Shard> nonResidentShards = index.openShards(false);
         ShardRouter router = new ShardRouter(index.manifest());
         QueryGenerator generator = new QueryGenerator(random, kind, rows);
+        List<SearchTask> batch = new ArrayList<>();
+        List<Hits> expectedHits = new ArrayList<>();
         for (int trial = 0; trial < QUERY_COUNT; trial++) {
             Query query = generator.generateQuery();
             Query decoded = Query.fromBytes(query.toBytes());
+            batch.add(SearchTask.create(residentShards, decoded, Double.POSITIVE_INFINITY));
+            expectedHits.add(IndependentScan.scanRows(rows, query));
             FullScan scan = new FullScan(decoded);
             scan.addRows(rows);
             assertThat(List.of(
@@ -72,18 +79,26 @@ class ExactSearchTest {
                             ShardSearcher.search(residentShards, decoded, Double.POSITIVE_INFINITY),
                             searchRouted(router, nonResidentShards, decoded)))
                     .as("%s, query %d: %s", description, trial, query)
-                    .containsOnly(IndependentScan.scanRows(rows, query));
+                    .containsOnly(expectedHits.getLast());
         }
+        assertThat(ShardSearcher.runTasks(batch))
+                .as(description)
+                .extracting(SearchResult::hits)
+                .isEqualTo(expectedHits);
         return index;
     }
 
     /** Searches shard by shard with the tightest bound so far, which exposes ties between shards. */
     private static Hits searchRouted(ShardRouter router, List<Shard> shards, Query query) throws IOException {
         Hits hits = Hits.merge(query, List.of());
-        for (ShardBound candidate : router.rankShards(query)) {
+        BitSet seedShards = router.selectSeedShards(query);
+        int[] order = IntStream.concat(seedShards.stream(), IntStream.range(0, shards.size()))
+                .distinct()
+                .toArray();
+        for (int shard : order) {
             double bound = hits.getBound(query);
-            if (candidate.lowerBound() <= bound) {
-                Hits part = ShardSearcher.search(List.of(shards.get(candidate.shard())), query, bound);
+            if (router.selectShards(query, bound).get(shard)) {
+                Hits part = ShardSearcher.search(List.of(shards.get(shard)), query, bound);
                 hits = Hits.merge(query, List.of(hits, Hits.fromBytes(part.toBytes())));
             }
         }

@@ -73,14 +73,46 @@ class SearchPruningTest {
         float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
         Query nearest = new Query.Knn(vector, 1);
         Shard first =
-                index.openShards(true).get(router.rankShards(nearest).getFirst().shard());
+                index.openShards(true).get(router.selectSeedShards(nearest).nextSetBit(0));
         assertThat(ShardSearcher.search(List.of(first), nearest, Double.POSITIVE_INFINITY)
                         .ids())
                 .containsExactly(0);
-        assertThat(router.rankShards(new Query.Radius(vector, 0.5, -1, 10)))
+        assertThat(router.selectShards(new Query.Radius(vector, 0.5, -1, 10), 0).stream())
                 .hasSizeBetween(1, index.files().size() / 2);
-        assertThat(router.rankShards(new Query.Box(vector, vector, -1, 10)))
+        assertThat(router.selectShards(new Query.Box(vector, vector, -1, 10), 0).stream())
                 .hasSizeBetween(1, index.files().size() / 2);
+    }
+
+    @Test
+    void projectedCodesExcludeMostLeavesOfLowRankRows() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.LOW_RANK, ROW_COUNT, DIMENSION);
+        List<Shard> shards = TestIndex.build(rows, 256, ROW_COUNT).openShards(true);
+        Query query = new Query.Knn(Arrays.copyOf(rows.getValues(), DIMENSION), 10);
+
+        SearchCounts counts = ShardSearcher.runTasks(
+                        List.of(SearchTask.create(shards, query, Double.POSITIVE_INFINITY)))
+                .getFirst()
+                .counts();
+
+        assertThat(shards.getFirst().getSubtrees().getFirst().getProjectedCodes())
+                .isNotNull();
+        assertThat(counts.getFilteredRowCount()).isBetween(10L, ROW_COUNT / 4L);
+        assertThat(counts.getComparedRowCount()).isBetween(10L, ROW_COUNT / 50L);
+    }
+
+    @Test
+    void cancelledTaskStopsAndDoesNotAffectItsBatch() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.LOW_RANK, 10_000, DIMENSION);
+        List<Shard> shards = TestIndex.build(rows, 100, 2000).openShards(true);
+        Query query = new Query.Radius(new float[DIMENSION], 1000, -1, Query.MAX_HIT_COUNT);
+
+        List<SearchResult> results = ShardSearcher.runTasks(List.of(
+                new SearchTask(shards, query, 0, counts -> counts.getComparedRowCount() > 500),
+                SearchTask.create(shards, query, 0)));
+
+        assertThat(results.getFirst().hits()).isNull();
+        assertThat(results.getFirst().counts().getComparedRowCount()).isBetween(501L, 600L);
+        assertThat(results.getLast().hits()).isEqualTo(IndependentScan.scanRows(rows, query));
     }
 
     private long countReadBytes(RowBlock rows, Query query) throws IOException {

@@ -72,6 +72,7 @@ class VectorWidthTest {
         MessageDigest digest = MessageDigest.getInstance("SHA-256");
         for (InputKind kind : InputKind.values()) {
             FilterSoundnessTest.checkFilters(random, kind, 100);
+            FilterSoundnessTest.checkProjectedFilters(random, kind, 6);
             for (int dimension : new int[] {3, 21, 64}) {
                 TestIndex index = ExactSearchTest.checkAnswers(random, kind, 700, dimension);
                 index.files().forEach(digest::update);

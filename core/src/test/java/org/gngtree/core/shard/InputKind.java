@@ -23,7 +23,9 @@ public enum InputKind {
     /** Each axis has its own power-of-two scale. */
     MIXED_SCALES,
     /** Ordinary rows, with a huge value in 1% of them. */
-    OUTLIERS;
+    OUTLIERS,
+    /** Rows in a subspace of five dimensions, where a projection loses nothing and only its margins keep a hit. */
+    LOW_RANK;
 
     private static final float[] EXTREMES = {
         0f,
@@ -38,6 +40,7 @@ public enum InputKind {
         Math.nextDown(Float.MAX_VALUE)
     };
     private static final int CLUSTER_COUNT = 7;
+    private static final int LOW_RANK_DIMENSION = 5;
 
     /** Returns row-major values. */
     public float[] generateValues(SplittableRandom random, int rowCount, int dimension) {
@@ -49,6 +52,10 @@ public enum InputKind {
         for (int row = 0; row < rowCount; row++) {
             int cluster = this == SORTED ? row * CLUSTER_COUNT / rowCount : random.nextInt(CLUSTER_COUNT);
             boolean rare = random.nextInt(100) == 0;
+            if (this == LOW_RANK) {
+                combineCentres(random, centres, values, row * dimension);
+                continue;
+            }
             for (int axis = 0; axis < dimension; axis++) {
                 float clustered = centres[cluster * dimension + axis] + (float) random.nextGaussian(0, 0.1);
                 values[row * dimension + axis] = drawValue(random, clustered, centres[axis], rare);
@@ -57,9 +64,19 @@ public enum InputKind {
         return values;
     }
 
+    private static void combineCentres(SplittableRandom random, float[] centres, float[] values, int offset) {
+        int dimension = centres.length / CLUSTER_COUNT;
+        for (int centre = 0; centre < LOW_RANK_DIMENSION; centre++) {
+            float weight = (float) random.nextGaussian();
+            for (int axis = 0; axis < dimension; axis++) {
+                values[offset + axis] += weight * centres[centre * dimension + axis];
+            }
+        }
+    }
+
     private float drawValue(SplittableRandom random, float clustered, float axisConstant, boolean rare) {
         return switch (this) {
-            case CLUSTERS, SORTED -> clustered;
+            case CLUSTERS, SORTED, LOW_RANK -> clustered;
             case LATTICE -> random.nextInt(3);
             case IDENTICAL -> axisConstant;
             case NEARLY_IDENTICAL -> axisConstant + random.nextInt(-2, 3) * Math.ulp(axisConstant);

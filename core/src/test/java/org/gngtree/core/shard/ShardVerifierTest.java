@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -137,6 +138,17 @@ class ShardVerifierTest {
     }
 
     @Test
+    void reportsWrongProjectedCodes() throws IOException {
+        // Every float32 value is about 3, so the directions are longer than 1 and the bounds are wrong.
+        byte[] projectedCodes = new byte[ROW_COUNT * 200];
+        Arrays.fill(projectedCodes, (byte) 0x40);
+        assertProblems(
+                replaceSections((leaf, _) -> leaf, projectedCodes),
+                "the projected codes of leaf",
+                "can lengthen a vector");
+    }
+
+    @Test
     void reportsWrongCodes() throws IOException {
         assertProblems(
                 replaceFirstLeaf((leaf, codes) -> {
@@ -170,6 +182,11 @@ class ShardVerifierTest {
 
     /** Copies the single shard section by section, with its first leaf and its codes changed by {@code fault}. */
     private TestIndex replaceFirstLeaf(BiFunction<ShardNode, byte[], ShardNode> fault) throws IOException {
+        return replaceSections(fault, new byte[0]);
+    }
+
+    private TestIndex replaceSections(BiFunction<ShardNode, byte[], ShardNode> fault, byte[] projectedCodes)
+            throws IOException {
         FileHeader header = ShardWriter.createHeader(TestIndex.INSTANCE_ID);
         SectionReader reader =
                 new SectionReader(new ArrayByteSource(single.files().getFirst()), header);
@@ -192,6 +209,8 @@ class ShardVerifierTest {
                 (row, bytes, offset) -> format.encodeRow(subtree.rows(), row, bytes, offset));
         reader.skipBytes(encoder.getCodes().length);
         writer.writeBytes(encoder.getCodes());
+        reader.skipFrame();
+        writer.writeFrame(projectedCodes);
         writer.writeFrame(reader.readFrame());
         writer.writeFrame(reader.readFrame());
         return new TestIndex(single.manifest(), List.of(file.toByteArray()), List.of());
