@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when and where faults happen. Each seed enables a random subset of the fault kinds.
  *
  * <p>Faults start at random times, and at trigger points: the messages, disk operations and log entries of the cluster.
- * The n-th occurrence of a trigger point starts a fault with a probability proportional to 1/n, so a rare point, such
- * as the commit of a version, is hit about as often as a frequent one.
+ * The n-th occurrence of a trigger point starts a fault with a probability proportional to 1/n, so frequent points
+ * do not crowd out rare ones, such as the commit of a version.
  */
 public final class FaultInjector implements ClusterListener {
     private final SimulatedCluster cluster;
