@@ -1,9 +1,13 @@
 package org.gngtree.cli;
 
 import java.util.Map;
+import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cli.console.Console;
+import org.gngtree.cli.profile.ChromeTrace;
+import org.gngtree.cli.profile.ProfileReport;
 import org.gngtree.client.GngTreeClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,12 +71,38 @@ final class BuildCommands {
         }
     }
 
+    @Command(name = "profile", description = "Show the time and the resources that each worker used in each phase.")
+    void showProfile(
+            @Parameters(paramLabel = "ID", description = "A running or recent build.") long buildId,
+            @Mixin ConnectionOptions connection) {
+        console.printResult(ProfileReport.create(fetchProfile(buildId, connection)));
+    }
+
+    @Command(name = "trace", description = "Print the tasks of each node as a Chrome trace, which Perfetto opens.")
+    void printTrace(
+            @Parameters(paramLabel = "ID", description = "A running or recent build.") long buildId,
+            @Mixin ConnectionOptions connection) {
+        console.printJsonLine(ChromeTrace.convertProfile(fetchProfile(buildId, connection)));
+    }
+
     @Command(name = "cancel", description = "Cancel a queued or running build.")
     void cancelBuild(
             @Parameters(paramLabel = "ID", description = "The build.") long buildId,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
             console.printResult(client.cancelBuild(buildId));
+        }
+    }
+
+    private static BuildProfile fetchProfile(long buildId, ConnectionOptions connection) {
+        try (GngTreeClient client = connection.createClient()) {
+            BuildProfile profile = client.getBuildProfile(buildId);
+            if (profile.phases().isEmpty()
+                    && profile.nodes().stream().allMatch(node -> node.spans().isEmpty())) {
+                throw new CommandFailure("no node has a profile of build " + buildId
+                        + "; a node keeps those of the last four builds that started, until it restarts");
+            }
+            return profile;
         }
     }
 
