@@ -1,5 +1,6 @@
 package org.gngtree.api;
 
+import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public record BuildStatus(
         long seed,
         int leafSize,
         long rowCount,
+        Instant submitTime,
         BuildState state,
         double progress,
         String phase,

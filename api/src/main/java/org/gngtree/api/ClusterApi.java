@@ -97,11 +97,17 @@ public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/verify[?version=V]}: rereads every shard and the input. */
     VerifyReport verifyVersion(String dataset, @Nullable Long version);
 
+    /** {@code GET /v1/datasets/{name}/tree[?version=V&path=P]}: one node of the tree. Needs no coordinator. */
+    TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path);
+
     /** {@code GET /v1/node}: describes the node that receives the request. Needs no coordinator. */
     NodeStatus getNodeStatus();
 
     /** {@code GET /v1/cluster}. */
     ClusterStatus getClusterStatus();
+
+    /** {@code GET /v1/cluster/query-statistics}: the queries that each reachable node has received. */
+    QueryStatistics getQueryStatistics();
 
     /** {@code PUT /v1/nodes/{name}/draining?enabled=B}: starts or stops moving all data off a worker. */
     void setDraining(String worker, boolean draining);

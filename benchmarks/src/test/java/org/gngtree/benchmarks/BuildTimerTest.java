@@ -3,6 +3,7 @@ package org.gngtree.benchmarks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -75,6 +76,23 @@ class BuildTimerTest {
     private static BuildStatus createStatus(BuildState state) {
         Long version = state == BuildState.COMMITTED ? 7L : null;
         return new BuildStatus(
-                3, "prints", 1, 1024, 10, state, 0, "scan", null, version, null, null, null, null, null, null, null);
+                3,
+                "prints",
+                1,
+                1024,
+                10,
+                Instant.EPOCH,
+                state,
+                0,
+                "scan",
+                null,
+                version,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 }

@@ -20,9 +20,11 @@ import org.gngtree.api.ImportedFile;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.QueryStatistics;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.ScheduleStatus;
 import org.gngtree.api.StoredRow;
+import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.jspecify.annotations.Nullable;
 
@@ -221,6 +223,13 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
+    public TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path) {
+        String suffix = "/tree?path=" + URLEncoder.encode(path == null ? "" : path, StandardCharsets.UTF_8)
+                + (version == null ? "" : "&version=" + version);
+        return fetchRecord(createDatasetCall("GET", dataset, suffix), TreeNodeStatus.class);
+    }
+
+    @Override
     public NodeStatus getNodeStatus() {
         return fetchRecord(ApiCall.create("GET", "/v1/node"), NodeStatus.class);
     }
@@ -228,6 +237,11 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     @Override
     public ClusterStatus getClusterStatus() {
         return fetchRecord(ApiCall.create("GET", "/v1/cluster"), ClusterStatus.class);
+    }
+
+    @Override
+    public QueryStatistics getQueryStatistics() {
+        return fetchRecord(ApiCall.create("GET", "/v1/cluster/query-statistics"), QueryStatistics.class);
     }
 
     @Override

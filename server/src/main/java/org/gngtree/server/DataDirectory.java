@@ -36,6 +36,7 @@ final class DataDirectory implements Closeable {
             directory.ensureIdentity(new Identity(FORMAT_VERSION, clusterId, nodeName));
             PrivateFiles.createDirectories(directory.getBlobDirectory());
             PrivateFiles.createDirectories(directory.getRaftDirectory());
+            PrivateFiles.createDirectories(directory.getAuditDirectory());
         } catch (IOException exception) {
             directory.close();
             throw exception;
@@ -49,6 +50,10 @@ final class DataDirectory implements Closeable {
 
     Path getRaftDirectory() {
         return path.resolve("raft");
+    }
+
+    Path getAuditDirectory() {
+        return path.resolve("audit");
     }
 
     @Override

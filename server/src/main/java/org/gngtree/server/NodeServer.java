@@ -27,6 +27,9 @@ import org.gngtree.server.config.SecurityConfiguration;
 import org.gngtree.server.http.ApiLimits;
 import org.gngtree.server.http.ApiServer;
 import org.gngtree.server.http.HttpOptions;
+import org.gngtree.server.monitor.AuditLog;
+import org.gngtree.server.monitor.NodeMonitors;
+import org.gngtree.server.monitor.RequestCounters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -98,6 +101,11 @@ public final class NodeServer {
         clusterNode.start();
         ApiServer.start(
                 clusterNode.getApi(),
+                new NodeMonitors(
+                        clusterNode.getQueryCounters(),
+                        new RequestCounters(),
+                        AuditLog.start(directory.getAuditDirectory(), AuditLog.DEFAULT_MAX_FILE_BYTES),
+                        directory.getBlobDirectory()),
                 new HttpOptions(node.getBindHost(), node.port(), security, ApiLimits.createDefault(heapBytes)));
         LOGGER.info(
                 "{} listens on {} (cores: {}, heap: {} MiB, kernels: {})",

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import org.gngtree.api.BuildProfile;
@@ -60,6 +61,7 @@ public record Build(
                 specification.seed(),
                 specification.leafSize(),
                 specification.rowCount(),
+                Instant.ofEpochMilli(specification.submitEpochMillis()),
                 state,
                 progress.fraction(),
                 progress.phase(),

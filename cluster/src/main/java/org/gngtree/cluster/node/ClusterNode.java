@@ -13,6 +13,9 @@ import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.monitor.QueryCounters;
+import org.gngtree.cluster.monitor.QueryStatisticsCollector;
+import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.QueryService;
@@ -41,6 +44,7 @@ public final class ClusterNode {
     private final BuildServices buildServices;
     private final BuildRecorder recorder;
     private final @Nullable Coordinator coordinator;
+    private final QueryCounters queryCounters;
     private final ClusterApi api;
 
     /** Creates a node. {@code log} is given for a coordinator and null for a worker. */
@@ -62,12 +66,15 @@ public final class ClusterNode {
         new ChunkWriter(node, store, replicator).registerHandlers();
         new LabelStore(node, store, replicator).registerHandlers();
         new SearchService(node, store, shards).registerHandlers();
+        queryCounters = new QueryCounters(self.name());
         api = new NodeApi(
                 node,
                 new QueryService(node, manifests),
                 new VersionVerifier(node, store, manifests),
                 versionLoader,
                 profiler,
+                new TreeBrowser(node, manifests, shards),
+                new QueryStatisticsCollector(node, queryCounters),
                 coordinator);
     }
 
@@ -99,6 +106,11 @@ public final class ClusterNode {
 
     public ClusterApi getApi() {
         return api;
+    }
+
+    /** Returns the counters in which the server that receives queries records them. */
+    public QueryCounters getQueryCounters() {
+        return queryCounters;
     }
 
     private void sendHeartbeat() {

@@ -19,9 +19,11 @@ import org.gngtree.api.ImportedFile;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.QueryStatistics;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.ScheduleStatus;
 import org.gngtree.api.StoredRow;
+import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
@@ -34,6 +36,8 @@ import org.gngtree.cluster.ingest.ImportService;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.monitor.QueryStatisticsCollector;
+import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.query.QueryService;
 import org.gngtree.cluster.query.VersionLoader;
@@ -57,6 +61,8 @@ final class NodeApi implements ClusterApi {
     private final VersionVerifier verifier;
     private final VersionLoader versionLoader;
     private final BuildProfiler profiler;
+    private final TreeBrowser treeBrowser;
+    private final QueryStatisticsCollector queryStatistics;
     private final @Nullable Coordinator coordinator;
 
     NodeApi(
@@ -65,8 +71,12 @@ final class NodeApi implements ClusterApi {
             VersionVerifier verifier,
             VersionLoader versionLoader,
             BuildProfiler profiler,
+            TreeBrowser treeBrowser,
+            QueryStatisticsCollector queryStatistics,
             @Nullable Coordinator coordinator) {
         this.profiler = profiler;
+        this.treeBrowser = treeBrowser;
+        this.queryStatistics = queryStatistics;
         this.node = node;
         this.catalogClient = node.catalogClient();
         this.imports = new ImportService(node);
@@ -236,6 +246,11 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
+    public TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path) {
+        return treeBrowser.describeNode(dataset, version, path);
+    }
+
+    @Override
     public NodeStatus getNodeStatus() {
         return new NodeStatus(
                 node.getName(),
@@ -249,6 +264,11 @@ final class NodeApi implements ClusterApi {
     @Override
     public ClusterStatus getClusterStatus() {
         return catalogClient.callLeader(LeaderMethods.GET_STATUS, true);
+    }
+
+    @Override
+    public QueryStatistics getQueryStatistics() {
+        return queryStatistics.collectStatistics();
     }
 
     @Override

@@ -1,19 +1,18 @@
 package org.gngtree.server.http;
 
-import io.javalin.http.Context;
-import io.javalin.http.Header;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.config.SecurityConfiguration;
 import org.jspecify.annotations.Nullable;
 
-/** Determines the role of a request. */
+/** Determines the identity and the role of a request. */
 final class AccessControl {
-    private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int TOKEN_ID_LENGTH = 12;
 
     private final @Nullable SecurityConfiguration security;
 
@@ -21,49 +20,59 @@ final class AccessControl {
         this.security = security;
     }
 
-    /** Throws unless the request has the role {@code requiredRole} or a higher one. */
-    void checkAccess(Context request, Role requiredRole) {
+    /** The comparison need not take constant time, because it can reveal only the hash of a random token. */
+    Caller identifyCaller(Request request) {
+        if (security == null) {
+            return Caller.LOCAL;
+        }
+        String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return Caller.ANONYMOUS;
+        }
+        String hash = SecurityConfiguration.hashToken(
+                header.substring(BEARER_PREFIX.length()).strip());
+        if (security.adminTokenHashes().contains(hash)) {
+            return new Caller(Role.ADMIN, hash.substring(0, TOKEN_ID_LENGTH));
+        }
+        if (security.queryTokenHashes().contains(hash)) {
+            return new Caller(Role.QUERY, hash.substring(0, TOKEN_ID_LENGTH));
+        }
+        return Caller.ANONYMOUS;
+    }
+
+    /** Throws unless {@code caller} has the role {@code requiredRole} or a higher one. */
+    void checkAccess(Request request, Caller caller, Role requiredRole) {
         if (security == null) {
             checkSameSite(request);
-        } else if (authenticateRequest(request, security) == Role.QUERY && requiredRole == Role.ADMIN) {
+        } else if (caller.role() == Role.ANONYMOUS && requiredRole != Role.ANONYMOUS) {
+            String header = Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.AUTHORIZATION), "");
+            throw new ApiException(
+                    ErrorCode.UNAUTHENTICATED,
+                    header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                            ? "the bearer token is not a token of this cluster"
+                            : "this cluster requires the header 'Authorization: Bearer TOKEN'; the command line reads GNGTREE_TOKEN");
+        } else if (caller.role() == Role.QUERY && requiredRole == Role.ADMIN) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
                     "%s %s requires an admin token, but the request has a query token"
-                            .formatted(request.req().getMethod(), request.path()));
+                            .formatted(request.getMethod(), request.getHttpURI().getPath()));
         }
-    }
-
-    /** The comparison need not take constant time, because it can reveal only the hash of a random token. */
-    private static Role authenticateRequest(Context request, SecurityConfiguration security) {
-        Matcher bearer = BEARER.matcher(Objects.requireNonNullElse(request.header(Header.AUTHORIZATION), ""));
-        if (!bearer.matches()) {
-            throw new ApiException(
-                    ErrorCode.UNAUTHENTICATED,
-                    "this cluster requires the header 'Authorization: Bearer TOKEN'; the command line reads GNGTREE_TOKEN");
-        }
-        String hash = SecurityConfiguration.hashToken(bearer.group(1));
-        if (security.adminTokenHashes().contains(hash)) {
-            return Role.ADMIN;
-        }
-        if (security.queryTokenHashes().contains(hash)) {
-            return Role.QUERY;
-        }
-        throw new ApiException(ErrorCode.UNAUTHENTICATED, "the bearer token is not a token of this cluster");
     }
 
     /**
      * A cluster without tokens trusts local programs, but not the web pages in a local browser. A browser names another
      * site in Origin, and a page that rebinds its own DNS name to loopback leaves that name in Host.
      */
-    private static void checkSameSite(Context request) {
-        String hostName = request.req().getServerName();
+    private static void checkSameSite(Request request) {
+        String hostName = Request.getServerName(request);
         if (!NodeAddress.isLoopbackHost(hostName)) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
                     "a cluster without tokens accepts only a loopback Host header, not '%s'".formatted(hostName));
         }
-        String origin = request.header(Header.ORIGIN);
-        if (origin != null && !origin.equalsIgnoreCase("http://" + request.header(Header.HOST))) {
+        String origin = request.getHeaders().get(HttpHeader.ORIGIN);
+        if (origin != null
+                && !origin.equalsIgnoreCase("http://" + request.getHeaders().get(HttpHeader.HOST))) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN,
                     "a cluster without tokens refuses cross-site requests; the Origin header is '%s'"
@@ -71,9 +80,22 @@ final class AccessControl {
         }
     }
 
-    /** The admin role includes the query role. */
+    /** Each role includes the previous ones. */
     enum Role {
+        ANONYMOUS,
         QUERY,
         ADMIN
+    }
+
+    /**
+     * The sender of a request.
+     *
+     * @param tokenId the start of the token's hash in the configuration; null without a valid token
+     */
+    record Caller(Role role, @Nullable String tokenId) {
+        static final Caller ANONYMOUS = new Caller(Role.ANONYMOUS, null);
+
+        /** Any caller of a cluster without tokens. */
+        static final Caller LOCAL = new Caller(Role.ADMIN, null);
     }
 }

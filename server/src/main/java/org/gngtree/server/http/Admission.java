@@ -20,7 +20,7 @@ final class Admission {
     }
 
     /** Runs {@code handler}, or throws {@link ErrorCode#OVERLOADED}. */
-    void runAdmitted(Route.LoadClass loadClass, Exchange exchange, Runnable handler) {
+    void runAdmitted(Route.LoadClass loadClass, HttpExchange exchange, Runnable handler) {
         switch (loadClass) {
             case QUERY -> queries.runWithPermits(1, handler);
             case ADMIN -> adminRequests.runWithPermits(1, handler);

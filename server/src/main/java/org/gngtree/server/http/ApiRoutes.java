@@ -87,8 +87,17 @@ final class ApiRoutes {
                         request -> api.rollBackDataset(
                                 request.getString("name"), request.getLong("version"), request.getIdempotencyKey())),
                 Route.createJson(
-                        "POST /v1/datasets/{name}/verify?version",
-                        request -> api.verifyVersion(request.getString("name"), request.getOptionalLong("version"))));
+                                "POST /v1/datasets/{name}/verify?version",
+                                request -> api.verifyVersion(
+                                        request.getString("name"), request.getOptionalLong("version")))
+                        .withoutChanges(),
+                Route.createJson(
+                                "GET /v1/datasets/{name}/tree?version&path",
+                                request -> api.getTreeNode(
+                                        request.getString("name"),
+                                        request.getOptionalLong("version"),
+                                        request.getOptionalString("path")))
+                        .withQueryRole());
     }
 
     private static List<Route> createBuildRoutes(ClusterApi api) {
@@ -140,8 +149,9 @@ final class ApiRoutes {
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
-                        "POST /v1/datasets/{name}/scan",
-                        request -> api.runScan(request.getString("name"), request.readJson(QueryRequest.class))));
+                                "POST /v1/datasets/{name}/scan",
+                                request -> api.runScan(request.getString("name"), request.readJson(QueryRequest.class)))
+                        .withoutChanges());
     }
 
     private static List<Route> createNodeRoutes(ClusterApi api) {
@@ -150,6 +160,7 @@ final class ApiRoutes {
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.UNLIMITED),
                 Route.createJson("GET /v1/cluster", _ -> api.getClusterStatus()),
+                Route.createJson("GET /v1/cluster/query-statistics", _ -> api.getQueryStatistics()),
                 Route.createEmpty(
                         "PUT /v1/nodes/{name}/draining?enabled",
                         request -> api.setDraining(request.getString("name"), request.getBoolean("enabled"))),

@@ -1,54 +1,50 @@
 package org.gngtree.server.http;
 
-import io.javalin.Javalin;
-import io.javalin.compression.CompressionStrategy;
-import io.javalin.config.JavalinConfig;
-import io.javalin.http.Context;
-import io.javalin.router.EndpointNotFound;
-import io.javalin.util.JavalinException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
-import org.gngtree.api.ErrorCode;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.gngtree.server.monitor.NodeMonitors;
 
 /**
- * The HTTP API of one node.
+ * The HTTP API, the monitoring routes and the dashboard of one node.
  *
  * <p>Requests run on platform threads. On a machine with one core, encoding a large answer on a virtual thread would
- * occupy the only carrier thread and stall all cluster logic.
+ * occupy the only carrier thread and stall all cluster logic. The handler sits directly on Jetty's core, because a node
+ * receives too few queries for the JIT compiler to remove the cost of a servlet layer; see journal/http-overhead.md.
  */
 public final class ApiServer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
-
     /** Threads beyond the admission limits, which do network I/O and send refusals. */
     private static final int SPARE_THREAD_COUNT = 32;
 
     private static final int MIN_THREAD_COUNT = 8;
 
-    private final AccessControl accessControl;
-    private final Admission admission;
-    private final ProblemResponses problems = new ProblemResponses();
-    private final Javalin javalin;
+    private final Server server;
+    private final ServerConnector connector;
 
-    private ApiServer(ClusterApi api, HttpOptions options) {
-        accessControl = new AccessControl(
-                options.security() == null ? null : options.security().tokens());
-        admission = new Admission(options.limits());
-        javalin = Javalin.create(config -> {
-            configureJetty(config, options);
-            configureRoutes(config, api);
-        });
+    private ApiServer(ClusterApi api, NodeMonitors monitors, HttpOptions options) {
+        server = new Server(createThreadPool(options.limits()));
+        connector = HttpConnectors.createConnector(server, options);
+        server.addConnector(connector);
+        server.setErrorHandler(ProblemResponses::sendProtocolProblem);
+        server.setHandler(new RequestHandler(
+                new Router(createRoutes(api, monitors)),
+                new AccessControl(
+                        options.security() == null ? null : options.security().tokens()),
+                new Admission(options.limits()),
+                new RequestMonitor(monitors)));
     }
 
     /** Returns once the server accepts requests. */
-    public static ApiServer start(ClusterApi api, HttpOptions options) throws IOException {
-        var server = new ApiServer(api, options);
+    public static ApiServer start(ClusterApi api, NodeMonitors monitors, HttpOptions options) throws IOException {
+        var apiServer = new ApiServer(api, monitors, options);
         try {
-            server.javalin.start();
-        } catch (JavalinException exception) {
+            apiServer.server.start();
+        } catch (Exception exception) {
             Throwable cause = exception;
             while (cause.getCause() != null) {
                 cause = cause.getCause();
@@ -58,20 +54,29 @@ public final class ApiServer implements AutoCloseable {
                             .formatted(options.bindHost(), options.port(), cause.getMessage()),
                     exception);
         }
-        return server;
+        return apiServer;
     }
 
     public int getPort() {
-        return javalin.port();
+        return connector.getLocalPort();
     }
 
     @Override
     public void close() {
-        javalin.stop();
+        LifeCycle.stop(server);
     }
 
-    private static void configureJetty(JavalinConfig config, HttpOptions options) {
-        ApiLimits limits = options.limits();
+    private static List<Route> createRoutes(ClusterApi api, NodeMonitors monitors) {
+        List<Route> monitoringRoutes = MonitoringRoutes.createRoutes(api, monitors);
+        List<Route> routes = new ArrayList<>(ApiRoutes.createRoutes(api));
+        routes.addAll(monitoringRoutes);
+        routes.add(Route.createPublic(
+                "GET /v1/openapi.json", Route.JSON, () -> OpenApiDocument.createDocument(monitoringRoutes)));
+        routes.addAll(DashboardRoutes.createRoutes());
+        return routes;
+    }
+
+    private static QueuedThreadPool createThreadPool(ApiLimits limits) {
         var threadPool = new QueuedThreadPool(
                 limits.maxQueryCount()
                         + limits.maxAdminCount()
@@ -80,47 +85,6 @@ public final class ApiServer implements AutoCloseable {
                         + SPARE_THREAD_COUNT,
                 MIN_THREAD_COUNT);
         threadPool.setName("http");
-        config.startup.showJavalinBanner = false;
-        config.startup.showOldJavalinVersionWarning = false;
-        config.startup.startupWatcherEnabled = false;
-        config.http.compressionStrategy = CompressionStrategy.NONE;
-        config.jetty.threadPool = threadPool;
-        config.jetty.addConnector((server, _) -> HttpConnectors.createConnector(server, options));
-        config.jetty.modifyServer(server -> server.setErrorHandler(ProblemResponses::sendProtocolProblem));
-    }
-
-    private void configureRoutes(JavalinConfig config, ClusterApi api) {
-        config.routes.before(context -> context.header("X-Content-Type-Options", "nosniff"));
-        for (Route route : ApiRoutes.createRoutes(api)) {
-            config.routes.addHttpHandler(route.method(), route.path(), context -> handleRequest(route, context));
-        }
-        config.routes.exception(
-                EndpointNotFound.class,
-                (_, context) -> problems.sendProblem(
-                        context,
-                        ErrorCode.NOT_FOUND,
-                        "no route matches %s %s".formatted(context.req().getMethod(), context.path())));
-        config.routes.exception(
-                ApiException.class,
-                (exception, context) -> problems.sendProblem(context, exception.getCode(), exception.getMessage()));
-        config.routes.exception(Exception.class, (exception, context) -> sendInternalError(context, exception));
-    }
-
-    private void handleRequest(Route route, Context context) {
-        accessControl.checkAccess(context, route.role());
-        var exchange = new Exchange(context);
-        exchange.checkQueryParameters(route.queryParameter());
-        try {
-            admission.runAdmitted(
-                    route.loadClass(), exchange, () -> route.handler().accept(exchange));
-        } catch (Error error) {
-            // Javalin passes only exceptions to its handlers.
-            sendInternalError(context, error);
-        }
-    }
-
-    private void sendInternalError(Context context, Throwable exception) {
-        LOGGER.error("{} {} failed", context.req().getMethod(), context.path(), exception);
-        problems.sendProblem(context, ErrorCode.INTERNAL, "internal error: " + exception);
+        return threadPool;
     }
 }

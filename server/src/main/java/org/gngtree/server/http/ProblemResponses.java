@@ -1,8 +1,5 @@
 package org.gngtree.server.http;
 
-import io.javalin.http.Context;
-import io.javalin.http.Header;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -10,60 +7,53 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.Problem;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Renders errors as RFC 9457 problem details. */
 final class ProblemResponses {
     /** The threads that may discard request bodies at the same time. */
     static final int MAX_DISCARDING_THREAD_COUNT = 64;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ProblemResponses.class);
-    private static final String CONTENT_TYPE = "application/problem+json";
+    static final String CONTENT_TYPE = "application/problem+json";
+
     private static final long MAX_DISCARDED_BYTES = 2L * ImportSession.MAX_CHUNK_BYTES;
 
     private final Semaphore discardPermits = new Semaphore(MAX_DISCARDING_THREAD_COUNT);
 
-    /** Sends the response at once, and then discards the unread part of the request body. */
-    void sendProblem(Context context, ErrorCode code, @Nullable String detail) {
-        if (code.isRetryable()) {
-            context.header(Header.RETRY_AFTER, "1");
-        }
-        if (code == ErrorCode.UNAUTHENTICATED) {
-            context.header(Header.WWW_AUTHENTICATE, "Bearer");
-        }
-        byte[] body = encodeProblem(code.getHttpStatus(), code, detail);
-        context.status(code.getHttpStatus()).contentType(CONTENT_TYPE);
-        context.res().setContentLength(body.length);
-        try {
-            context.res().getOutputStream().write(body);
-            context.res().flushBuffer();
-            discardRequestBody(context);
-        } catch (IOException exception) {
-            LOGGER.debug("the connection of a failed request to {} ended early", context.path(), exception);
-        }
-    }
-
     /**
-     * Closing a socket with unread input resets the connection, and a client that is still sending then loses the
+     * Sends the response at once, and then discards the unread part of the request body.
+     *
+     * <p>Closing a socket with unread input resets the connection, and a client that is still sending then loses the
      * response. A client that sent Expect watches for an early response and may never send the body.
      */
-    private void discardRequestBody(Context context) throws IOException {
-        if (context.header(Header.EXPECT) == null && discardPermits.tryAcquire()) {
+    void sendProblem(Response response, InputStream requestBody, ApiException error) throws IOException {
+        ErrorCode code = error.getCode();
+        if (code.isRetryable()) {
+            response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
+        }
+        if (code == ErrorCode.UNAUTHENTICATED) {
+            response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
+        }
+        byte[] body = encodeProblem(code.getHttpStatus(), code, error.getMessage());
+        response.setStatus(code.getHttpStatus());
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE).put(HttpHeader.CONTENT_LENGTH, body.length);
+        Content.Sink.write(response, false, ByteBuffer.wrap(body));
+        if (!response.getRequest().getHeaders().contains(HttpHeader.EXPECT) && discardPermits.tryAcquire()) {
             try {
-                InputStream input = context.req().getInputStream();
                 long remainingBytes = MAX_DISCARDED_BYTES;
-                while (remainingBytes > 0 && input.read() >= 0) {
-                    remainingBytes -= 1 + input.skip(remainingBytes);
+                while (remainingBytes > 0 && requestBody.read() >= 0) {
+                    remainingBytes -= 1 + requestBody.skip(remainingBytes);
                 }
             } finally {
                 discardPermits.release();
@@ -87,7 +77,7 @@ final class ProblemResponses {
     }
 
     private static byte[] encodeProblem(int status, ErrorCode code, @Nullable String detail) {
-        String title = HttpStatus.forStatus(status).getMessage();
+        String title = HttpStatus.getMessage(status);
         return ApiJson.MAPPER.writeValueAsBytes(new Problem(
                 "about:blank",
                 title,

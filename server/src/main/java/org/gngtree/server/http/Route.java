@@ -1,60 +1,90 @@
 package org.gngtree.server.http;
 
-import io.javalin.http.HandlerType;
-import io.javalin.http.HttpStatus;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of the HTTP API.
  *
- * @param queryParameter the only query parameter that the route accepts
+ * @param queryParameters the only query parameters that the route accepts
+ * @param changesState whether the audit log treats a request as a change
+ * @param contentType of a successful reply; for JSON {@code operation} returns a value to encode, otherwise the bytes
  */
 record Route(
-        HandlerType method,
+        String method,
         String path,
-        @Nullable String queryParameter,
+        List<String> queryParameters,
         AccessControl.Role role,
         LoadClass loadClass,
-        Consumer<Exchange> handler) {
+        boolean changesState,
+        int successStatus,
+        String contentType,
+        Function<Exchange, @Nullable Object> operation) {
+    static final String JSON = "application/json";
 
     /**
      * Creates an admin route that replies 200 with JSON.
      *
-     * @param signature "METHOD PATH", or "METHOD PATH?PARAMETER"
+     * @param signature "METHOD PATH", or "METHOD PATH?PARAMETER&amp;PARAMETER..."
      */
     static Route createJson(String signature, Function<Exchange, Object> operation) {
-        return create(signature, exchange -> exchange.sendJson(HttpStatus.OK, operation.apply(exchange)));
+        return create(signature, 200, JSON, operation);
     }
 
     /** Creates an admin route that replies 202 with JSON. */
     static Route createAccepted(String signature, Function<Exchange, Object> operation) {
-        return create(signature, exchange -> exchange.sendJson(HttpStatus.ACCEPTED, operation.apply(exchange)));
+        return create(signature, 202, JSON, operation);
     }
 
     /** Creates an admin route that replies 204. */
     static Route createEmpty(String signature, Consumer<Exchange> operation) {
-        return create(signature, operation.andThen(Exchange::sendNoContent));
+        return create(signature, 204, JSON, exchange -> {
+            operation.accept(exchange);
+            return null;
+        });
     }
 
+    /** Creates a route that needs no token and replies 200 with a document. */
+    static Route createPublic(String signature, String contentType, Supplier<byte[]> document) {
+        return create(signature, 200, contentType, _ -> document.get()).withRole(AccessControl.Role.ANONYMOUS);
+    }
+
+    /** Opens the route to query tokens, which can change nothing. */
     Route withQueryRole() {
-        return new Route(method, path, queryParameter, AccessControl.Role.QUERY, loadClass, handler);
+        return withRole(AccessControl.Role.QUERY).withoutChanges();
+    }
+
+    Route withoutChanges() {
+        return new Route(method, path, queryParameters, role, loadClass, false, successStatus, contentType, operation);
     }
 
     Route withLoadClass(LoadClass newLoadClass) {
-        return new Route(method, path, queryParameter, role, newLoadClass, handler);
+        return new Route(
+                method, path, queryParameters, role, newLoadClass, changesState, successStatus, contentType, operation);
     }
 
-    private static Route create(String signature, Consumer<Exchange> handler) {
-        String[] parts = signature.split("[ ?]", -1);
+    private Route withRole(AccessControl.Role newRole) {
         return new Route(
-                HandlerType.findOrCreate(parts[0]),
-                parts[1],
-                parts.length > 2 ? parts[2] : null,
+                method, path, queryParameters, newRole, loadClass, changesState, successStatus, contentType, operation);
+    }
+
+    private static Route create(
+            String signature, int status, String contentType, Function<Exchange, @Nullable Object> operation) {
+        List<String> parts = List.of(signature.split("[ ?&]", -1));
+        String method = parts.getFirst();
+        return new Route(
+                method,
+                parts.get(1),
+                parts.subList(2, parts.size()),
                 AccessControl.Role.ADMIN,
                 LoadClass.ADMIN,
-                handler);
+                !method.equals("GET"),
+                status,
+                contentType,
+                operation);
     }
 
     /** Selects the limit of {@link ApiLimits} that applies. */

@@ -26,6 +26,7 @@ class AccessControlTest {
             "GET /v1/datasets/1/rows/1",
             "GET /v1/datasets",
             "GET /v1/datasets/1",
+            "GET /v1/datasets/1/tree",
             "GET /v1/node");
 
     @Test
@@ -40,7 +41,7 @@ class AccessControlTest {
 
         try (var fixture = new ApiFixture(security, ApiFixture.DEFAULT_LIMITS)) {
             for (Route route : ApiRoutes.createRoutes(null)) {
-                String requestLine = route.method().name() + " " + route.path().replaceAll("\\{\\w+}", "1");
+                String requestLine = route.method() + " " + route.path().replaceAll("\\{\\w+}", "1");
                 fixture.calls.clear();
 
                 HttpResponse<String> anonymous = fixture.sendRequest(requestLine, "");

@@ -2,18 +2,23 @@ package org.gngtree.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,8 +29,12 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Problem;
+import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.system.NodeCredentials;
 import org.gngtree.server.config.NodeAddress;
+import org.gngtree.server.monitor.AuditLog;
+import org.gngtree.server.monitor.NodeMonitors;
+import org.gngtree.server.monitor.RequestCounters;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link ApiServer} on a free loopback port over a fake {@link ClusterApi} that records its calls. */
@@ -37,6 +46,12 @@ final class ApiFixture implements AutoCloseable {
 
     /** Runs within each call with its method name, and may block or throw. */
     volatile Consumer<String> onCall = _ -> {};
+
+    /** The results of calls by method name, in place of the defaults. */
+    final Map<String, Object> results = new ConcurrentHashMap<>();
+
+    final Path auditDirectory = Files.createTempDirectory("gngtree-audit-");
+    final NodeMonitors monitors;
 
     private final ApiServer server;
     private final HttpClient client;
@@ -50,9 +65,14 @@ final class ApiFixture implements AutoCloseable {
                                     ? ""
                                     : ApiJson.MAPPER.writeValueAsString(summarizeArguments(arguments))));
                     onCall.accept(method.getName());
-                    return createResult(method.getReturnType());
+                    return results.getOrDefault(method.getName(), createResult(method.getReturnType()));
                 });
-        server = ApiServer.start(api, new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, security, limits));
+        monitors = new NodeMonitors(
+                new QueryCounters("worker-0"),
+                new RequestCounters(),
+                AuditLog.start(auditDirectory, AuditLog.DEFAULT_MAX_FILE_BYTES),
+                auditDirectory);
+        server = ApiServer.start(api, monitors, new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, security, limits));
         endpoint = (security == null ? "http://" : "https://") + NodeAddress.LOOPBACK_HOST + ":" + server.getPort();
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         if (security != null) {
@@ -96,6 +116,9 @@ final class ApiFixture implements AutoCloseable {
     public void close() {
         client.shutdownNow();
         server.close();
+        monitors.auditLog().close();
+        Stream.of(auditDirectory.toFile().listFiles()).forEach(File::delete);
+        auditDirectory.toFile().delete();
     }
 
     private static List<Object> summarizeArguments(Object[] arguments) {

@@ -73,6 +73,10 @@ class ApiRoutesTest {
                     GET /v1/node | '' | 200 | getNodeStatus
                     GET /v1/cluster | '' | 200 | getClusterStatus
                     PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true]
+                    GET /v1/datasets/d/tree | '' | 200 | getTreeNode["d",null,null]
+                    GET /v1/datasets/d/tree?path=1.2&version=3 | '' | 200 | getTreeNode["d",3,"1.2"]
+                    GET /v1/cluster/query-statistics/ | '' | 200 | getQueryStatistics
+                    GET /v1/datasets/a+b;c | '' | 200 | getDataset["a+b;c"]
                     DELETE /v1/nodes/w | '' | 204 | removeNode["w"]
                     """)
     void callsTheOperationOfEachRoute(String requestLine, String body, int expectedStatus, String expectedCall) {
@@ -126,6 +130,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/rollback | {} | query parameter 'version' is required
                     GET /v1/builds/first | `` | parameter 'id' must be a 64-bit integer, not 'first'
                     PUT /v1/nodes/w/draining?enabled=yes | `` | parameter 'enabled' must be true or false
+                    GET /v1/datasets/d/tree?path=%ff | `` | not percent-encoded UTF-8
                     GET /v1/datasets/a%00b | `` | ``
                     """)
     void namesTheCauseOfAnInvalidRequest(String requestLine, String body, String expectedDetail) {
@@ -134,7 +139,14 @@ class ApiRoutesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GET /", "GET /v2/builds", "GET /v1/datasets/d/query", "PATCH /v1/builds"})
+    @ValueSource(
+            strings = {
+                "GET /v1",
+                "GET /dashboard/absent.js",
+                "GET /v2/builds",
+                "GET /v1/datasets/d/query",
+                "PATCH /v1/builds"
+            })
     void reportsUnknownRouteAsProblem(String requestLine) {
         assertProblem(fixture.sendRequest(requestLine, ""), ErrorCode.NOT_FOUND, "no route matches " + requestLine);
     }
@@ -169,7 +181,7 @@ class ApiRoutesTest {
     void namesThePortThatIsInUse() {
         var options = new HttpOptions(NodeAddress.LOOPBACK_HOST, fixture.getPort(), null, ApiFixture.DEFAULT_LIMITS);
 
-        assertThatThrownBy(() -> ApiServer.start(null, options))
+        assertThatThrownBy(() -> ApiServer.start(null, fixture.monitors, options))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("cannot listen on HTTP port 127.0.0.1:" + fixture.getPort());
     }

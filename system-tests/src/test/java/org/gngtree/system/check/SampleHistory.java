@@ -1,6 +1,7 @@
 package org.gngtree.system.check;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -125,6 +126,7 @@ final class SampleHistory {
                 id,
                 LEAF_SIZE,
                 getRows().getRowCount(),
+                Instant.EPOCH,
                 isCommitted ? BuildState.COMMITTED : BuildState.RUNNING,
                 progress,
                 "phase",

@@ -1,0 +1,302 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildProfile;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.NodeRole;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.api.TreeNodeStatus;
+import org.gngtree.client.GngTreeClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Checks the dashboard, the OpenAPI document, the tree API and the profile commands against one real cluster. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class MonitoringIT {
+    private static final int ROW_COUNT = 20_000;
+    private static final int LEAF_SIZE = 256;
+    private static final String MARKUP = "<img src=x onerror=alert(1)>\"'</td>&amp;../";
+
+    @TempDir
+    static Path directory;
+
+    private static SecureCluster cluster;
+    private static JsonNode nodes;
+    private static String endpoint;
+    private static GngTreeClient client;
+    private static long buildId;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = new SecureCluster(directory);
+        nodes = cluster.startNodes().get("nodes");
+        endpoint = nodes.get(1).get("endpoint").asString();
+        client = cluster.createClient(endpoint);
+        client.generateDataset("prints", new GenerateRequest(ROW_COUNT, "skewed", 1, 4, null), null);
+        buildId = awaitCommit(client.submitBuild("prints", new BuildRequest(null, null, LEAF_SIZE), null)
+                .id());
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.stopNodes();
+        client.close();
+    }
+
+    @Test
+    @Order(1)
+    void treeApiReachesEveryLeaf() {
+        assertThat(countLeaves(client.getTreeNode("prints", null, null)))
+                .isEqualTo(client.verifyVersion("prints", null).leafCount());
+        assertThatThrownBy(() -> client.getTreeNode("prints", 1L, "999")).hasMessageContaining("no node at path '999'");
+        assertThatThrownBy(() -> client.getTreeNode("prints", 1L, "0" + ".0".repeat(99)))
+                .hasMessageContaining("no node at path");
+        assertThatThrownBy(() -> client.getTreeNode("prints", 1L, "1..-2")).hasMessageContaining("separated by dots");
+    }
+
+    @Test
+    @Order(2)
+    void commandsPrintTheProfileAndTheTrace() throws Exception {
+        Launcher launcher = cluster.createLauncher(endpoint);
+
+        assertThat(launcher.runCommand("build", "profile", buildId)
+                        .assertSuccess()
+                        .out())
+                .contains("BUSIEST_WORKER", "shards", "worker-1");
+        assertThat(launcher.runCommand("build", "trace", buildId).parseJson().findValuesAsString("name"))
+                .contains("worker-0", "shards", "Build shard 0", "cpu");
+    }
+
+    @Test
+    @Order(3)
+    void everyOperationMatchesTheOpenApiDocument() throws Exception {
+        String query = "{\"type\": \"knn\", \"vector\": [1], \"k\": 2}";
+        try (var api = new OpenApiChecker(cluster, nodes.get(0).get("endpoint").asString())) {
+            api.callOperation(
+                    "generateDataset",
+                    "{\"count\": 9, \"distribution\": \"uniform\", \"seed\": 1, \"dimension\": 1}",
+                    200,
+                    "tiny");
+            String importRequest = "{\"dimension\": 1, \"expected_row_count\": 2}";
+            api.callOperation(
+                    "abortImport",
+                    "",
+                    204,
+                    api.callOperation("beginImport", importRequest, 200, "tiny").get("id"));
+            JsonNode importId =
+                    api.callOperation("beginImport", importRequest, 200, "tiny").get("id");
+            api.callOperation("uploadChunk", "AAAABBBB", 204, importId, 0, "two.fbin");
+            api.callOperation("uploadLabels", "{\"labels\": [\"a\", \"b\"]}", 204, importId, 0);
+            api.callOperation("commitImport", "", 200, importId, 1);
+            long id = awaitCommit(api.callOperation("submitBuild", "{\"plan\": {\"shuffle\": \"pull\"}}", 202, "tiny")
+                    .get("id")
+                    .asLong());
+            api.callOperation("getBuild", "", 200, id);
+            api.callOperation("getBuildProfile", "", 200, id);
+            api.callOperation("cancelBuild", "", 409, id);
+            api.callOperation("runQuery", query, 200, "tiny");
+            api.callOperation("runQueryBatch", "{\"queries\": [" + query + "]}", 200, "tiny");
+            api.callOperation("getRow", "", 200, "tiny", 10);
+            api.callOperation("runScan", query, 200, "tiny");
+            api.callOperation("setSchedule", "{\"cron\": \"0 2 29 2 *\"}", 200, "tiny");
+            for (String operation : List.of("getDataset", "getSchedule", "getTreeNode", "verifyVersion")) {
+                api.callOperation(operation, "", 200, "tiny");
+            }
+            for (String operation : List.of(
+                    "listDatasets",
+                    "listBuilds",
+                    "listSchedules",
+                    "getNodeStatus",
+                    "getClusterStatus",
+                    "getQueryStatistics",
+                    "getHealth",
+                    "getReady")) {
+                api.callOperation(operation, "", 200);
+            }
+            assertThat(api.callOperation("getMetrics", "", 200).asString())
+                    .contains("gngtree_schedule_overdue{dataset=\"tiny\"} 0.0", "gngtree_builds{state=\"committed\"}");
+            api.callOperation(
+                    "removeFile",
+                    "",
+                    200,
+                    "tiny",
+                    api.callOperation("listFiles", "", 200, "tiny").at("/files/0/id"));
+            api.callOperation("setRetention", "", 200, "tiny", 3);
+            api.callOperation("rollBackDataset", "", 200, "tiny", 1);
+            api.callOperation("deleteSchedule", "", 204, "tiny");
+            api.callOperation("deleteDataset", "", 204, "tiny");
+            api.callOperation("setDraining", "", 204, "worker-0", false);
+            api.callOperation("removeNode", "", 404, "worker-9");
+
+            assertThat(api.getUncalledOperations()).isEmpty();
+        }
+        assertThat(Path.of(nodes.get(0).get("data_directory").asString(), "audit", "changes.jsonl"))
+                .content()
+                .contains("\"method\":\"DELETE\",\"route\":\"/v1/datasets/{name}\"");
+    }
+
+    @Test
+    @Order(4)
+    void dashboardShowsTheCluster(@TempDir Path profileDirectory) throws Exception {
+        try (var browser = new Browser(profileDirectory)) {
+            browser.openPage(endpoint);
+            signIn(browser, "wrong");
+            browser.awaitText("#login-error", "not a token of this cluster");
+            assertThat(browser.isVisible("#content")).isFalse();
+            browser.takeConsoleMessages();
+
+            signIn(browser, cluster.readAdminToken());
+            browser.awaitText("#summary", "Workers up2 of 2");
+            browser.awaitText("#builds", "committed");
+            browser.awaitText("#stragglers", "2 workers");
+            assertTreeIsBrowsable(browser);
+            assertQueryFormAnswers(browser);
+            browser.awaitText("#latency", "median");
+            browser.saveScreenshot("overview");
+            assertMarkupStaysText(browser);
+            assertTimelineShowsStragglersAmong400Workers(browser);
+            assertThat(browser.takeConsoleMessages()).isEmpty();
+            assertThatThrownBy(() -> browser.runScript("document.body.innerHTML = '<b>'"))
+                    .hasMessageContaining("TrustedHTML");
+
+            ProcessHandle.of(nodes.get(2).get("pid").asLong()).orElseThrow().destroyForcibly();
+            browser.awaitText("#nodes tbody tr:first-child", "worker-1down");
+
+            browser.clickElement("#sign-out");
+            signIn(browser, cluster.readQueryToken());
+            browser.awaitElement("body.query-role");
+            browser.awaitText("#tree-title", "labelled");
+            assertThat(browser.isVisible("#builds")).isFalse();
+        }
+    }
+
+    private static void signIn(Browser browser, String token) throws InterruptedException {
+        browser.typeText("#token", token);
+        browser.clickElement("#login button");
+    }
+
+    private static void assertTreeIsBrowsable(Browser browser) throws InterruptedException {
+        browser.awaitText("#tree-details", "20,000 rows");
+        browser.clickElement("#tree-map .tile");
+        browser.awaitText("#tree-path", "child");
+        browser.clickElement("#tree-path button");
+        browser.awaitText("#tree-details", "20,000 rows");
+    }
+
+    private static void assertQueryFormAnswers(Browser browser) throws InterruptedException {
+        browser.typeText("[name=vector]", "1 " + MARKUP);
+        browser.clickElement("#query-form .primary");
+        browser.awaitText("#answer", "'<img', which is not a finite number");
+
+        browser.typeText("[name=vector]", "[0.5, -0.25 0;1e-1]");
+        browser.clickElement("#query-form .primary");
+        browser.awaitText("#answer", "10 hits from version 1");
+        Answer expected = client.runScan("prints", QueryRequest.createKnn(new float[] {0.5f, -0.25f, 0, 0.1f}, 10));
+        assertThat(browser.listTexts("#answer td:first-child"))
+                .isEqualTo(
+                        Arrays.stream(expected.ids()).mapToObj(Long::toString).toList());
+    }
+
+    /** The new dataset sorts first, so the page selects it without a reload. */
+    private static void assertMarkupStaysText(Browser browser) throws InterruptedException {
+        long importId =
+                client.beginImport("labelled", new ImportRequest(1, 1), null).id();
+        client.uploadChunk(importId, 0, MARKUP, new byte[Float.BYTES]);
+        client.uploadLabels(importId, 0, List.of(MARKUP));
+        client.commitImport(importId, 1);
+        client.setSchedule("labelled", new ScheduleRequest("0 2 29 2 *", "Europe/Berlin", null, null));
+        long id = client.submitBuild("labelled", new BuildRequest(null, null, null), null)
+                .id();
+        browser.awaitText("#query-title", "labelled, version 1");
+        browser.awaitText("#timeline-title", "build " + id + " of labelled, committed");
+        browser.awaitText("#schedules", "Europe/Berlin");
+
+        browser.selectOption("box");
+        browser.clickElement("#random-query");
+        browser.clickElement("#query-form .primary");
+        browser.awaitText("#answer td", MARKUP);
+        assertThat(browser.listTexts("main img")).isEmpty();
+    }
+
+    private static void assertTimelineShowsStragglersAmong400Workers(Browser browser) throws Exception {
+        List<BuildProfile.Node> workers = new ArrayList<>();
+        for (int worker = 0; worker < 400; worker++) {
+            double shardSeconds = worker == 137 ? 9 : 6 + worker * 37 % 100 / 200.0;
+            List<BuildProfile.Span> spans = new ArrayList<>();
+            for (int shard = 0; shard < 8; shard++) {
+                spans.add(new BuildProfile.Span("Pull shard " + shard, shard * shardSeconds, 1));
+                spans.add(new BuildProfile.Span("Build shard " + shard, shard * shardSeconds + 1, shardSeconds - 1));
+            }
+            workers.add(new BuildProfile.Node("worker-" + worker, NodeRole.WORKER, Map.of(), spans));
+        }
+        browser.runScript(
+                "return import('./dashboard/timeline.js').then(module => module.renderProfile({id: 0, dataset: arguments[0], state: 'committed'}, JSON.parse(arguments[1])))",
+                MARKUP,
+                ApiJson.MAPPER.writeValueAsString(
+                        new BuildProfile(0, List.of(new BuildProfile.Span("shards", 0, 72)), workers)));
+
+        browser.awaitText("#stragglers", "Stragglers: worker-137 (+22");
+        browser.awaitText("#timeline-title", MARKUP);
+        assertThat(browser.awaitElement("#timeline").getSize().height).isBetween(800, 900);
+        browser.saveScreenshot("400-workers");
+    }
+
+    /** Also checks each child against its own description. */
+    private static long countLeaves(TreeNodeStatus node) {
+        if (node.children().isEmpty()) {
+            assertThat(node.rowCount()).isBetween(1L, (long) LEAF_SIZE);
+            assertThat(node.workers()).hasSize(2);
+            return 1;
+        }
+        assertThat(node.children().stream()
+                        .mapToLong(TreeNodeStatus.Child::rowCount)
+                        .sum())
+                .isEqualTo(node.rowCount());
+        long leafCount = 0;
+        for (TreeNodeStatus.Child child : node.children()) {
+            TreeNodeStatus childNode = client.getTreeNode(
+                    "prints", node.version(), (node.path().isEmpty() ? "" : node.path() + ".") + child.index());
+            assertThat(new TreeNodeStatus.Child(
+                            child.index(),
+                            childNode.rowCount(),
+                            childNode.children().isEmpty(),
+                            childNode.shard()))
+                    .isEqualTo(child);
+            leafCount += countLeaves(childNode);
+        }
+        return leafCount;
+    }
+
+    private static long awaitCommit(long id) {
+        BuildStatus build = assertTimeoutPreemptively(Duration.ofMinutes(3), () -> {
+            while (!client.getBuild(id).state().isFinal()) {
+                Thread.sleep(100);
+            }
+            return client.getBuild(id);
+        });
+        assertThat(build.state()).isEqualTo(BuildState.COMMITTED);
+        return id;
+    }
+}

@@ -1,0 +1,182 @@
+package org.gngtree.server.http;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.Fields;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.server.config.JsonErrors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** The parameters and the body of one HTTP request. */
+final class HttpExchange implements Exchange {
+    private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
+    private final Request request;
+    private final Map<String, String> parameters = new LinkedHashMap<>();
+    private final InputStream body;
+
+    HttpExchange(Request request) {
+        this.request = request;
+        this.body = Content.Source.asInputStream(request);
+    }
+
+    /** Returns the path parameters and the accepted query parameters. */
+    Map<String, String> getParameters() {
+        return parameters;
+    }
+
+    InputStream getBody() {
+        return body;
+    }
+
+    /** Refuses other query parameters, because ignoring a misspelled one would change the meaning of the request. */
+    void parseQueryParameters(List<String> expectedNames) {
+        if (request.getHttpURI().getQuery() == null) {
+            return;
+        }
+        Fields fields;
+        try {
+            fields = Request.extractQueryParameters(request, StandardCharsets.UTF_8);
+        } catch (RuntimeException exception) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, "the query string is not percent-encoded UTF-8", exception);
+        }
+        for (Fields.Field field : fields) {
+            if (!expectedNames.contains(field.getName())) {
+                throw createInvalid("query parameter '%s' is unknown; this route takes %s"
+                        .formatted(
+                                field.getName(),
+                                expectedNames.isEmpty() ? "none" : "'" + String.join("', '", expectedNames) + "'"));
+            }
+            parameters.put(field.getName(), field.getValue());
+        }
+    }
+
+    @Override
+    public @Nullable String getOptionalString(String name) {
+        return parameters.get(name);
+    }
+
+    @Override
+    public String getString(String name) {
+        String value = parameters.get(name);
+        if (value == null) {
+            throw createInvalid("query parameter '%s' is required".formatted(name));
+        }
+        return value;
+    }
+
+    @Override
+    public @Nullable Long getOptionalLong(String name) {
+        return parameters.containsKey(name) ? getLong(name) : null;
+    }
+
+    @Override
+    public long getLong(String name) {
+        return parseParameter(name, Long::valueOf, "a 64-bit integer");
+    }
+
+    @Override
+    public int getInt(String name) {
+        return parseParameter(name, Integer::valueOf, "a 32-bit integer");
+    }
+
+    @Override
+    public boolean getBoolean(String name) {
+        String value = getString(name);
+        if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+            throw createInvalid("parameter '%s' must be true or false, not '%s'".formatted(name, value));
+        }
+        return Boolean.parseBoolean(value);
+    }
+
+    @Override
+    public @Nullable String getIdempotencyKey() {
+        return request.getHeaders().get(IDEMPOTENCY_KEY_HEADER);
+    }
+
+    @Override
+    public <T> T readJson(Class<T> type, int limitBytes) {
+        byte[] json = readBody(limitBytes);
+        try {
+            T value = ApiJson.MAPPER.readValue(isBlank(json) ? EMPTY_OBJECT : json, type);
+            if (value == null) {
+                throw createInvalid("request body: the document must be a JSON object, not null");
+            }
+            return value;
+        } catch (JacksonException exception) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, "request body: " + JsonErrors.describeError(exception), exception);
+        }
+    }
+
+    /** Returns the Content-Length, or {@code limitBytes} if it is unknown. Refuses a greater length. */
+    int getMaxBodyBytes(int limitBytes) {
+        long length = request.getLength();
+        if (length > limitBytes) {
+            throw createTooLarge(limitBytes);
+        }
+        return length < 0 ? limitBytes : (int) length;
+    }
+
+    @Override
+    public byte[] readBody(int limitBytes) {
+        int maxBytes = getMaxBodyBytes(limitBytes);
+        try {
+            if (request.getLength() >= 0) {
+                byte[] bytes = new byte[maxBytes];
+                new DataInputStream(body).readFully(bytes);
+                return bytes;
+            }
+            byte[] bytes = body.readNBytes(limitBytes + 1);
+            if (bytes.length > limitBytes) {
+                throw createTooLarge(limitBytes);
+            }
+            return bytes;
+        } catch (IOException exception) {
+            // A stalled or broken connection is transient, so the error is retryable.
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the request body is incomplete: " + exception, exception);
+        }
+    }
+
+    private <T> T parseParameter(String name, Function<String, T> parser, String expectedType) {
+        String value = getString(name);
+        try {
+            return parser.apply(value);
+        } catch (NumberFormatException exception) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "parameter '%s' must be %s, not '%s'".formatted(name, expectedType, value),
+                    exception);
+        }
+    }
+
+    private static boolean isBlank(byte[] bytes) {
+        for (byte character : bytes) {
+            if (!Character.isWhitespace(character)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static ApiException createInvalid(String message) {
+        return new ApiException(ErrorCode.INVALID_REQUEST, message);
+    }
+
+    private static ApiException createTooLarge(int limitBytes) {
+        return new ApiException(
+                ErrorCode.REQUEST_TOO_LARGE, "the request body exceeds the limit of %d bytes".formatted(limitBytes));
+    }
+}

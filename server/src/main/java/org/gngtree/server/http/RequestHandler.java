@@ -1,0 +1,115 @@
+package org.gngtree.server.http;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.PreEncodedHttpField;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/** Takes a request through routing, access control, admission, its operation and monitoring, on the calling thread. */
+final class RequestHandler extends Handler.Abstract {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
+    private static final HttpField NO_SNIFFING = new PreEncodedHttpField("X-Content-Type-Options", "nosniff");
+    private static final HttpField JSON_CONTENT = new PreEncodedHttpField(HttpHeader.CONTENT_TYPE, Route.JSON);
+
+    /** A document may load only files of this node, and its scripts cannot turn a string into markup or code. */
+    private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
+            + "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+            + "require-trusted-types-for 'script'; trusted-types 'none'";
+
+    private final Router router;
+    private final AccessControl accessControl;
+    private final Admission admission;
+    private final RequestMonitor monitor;
+    private final ProblemResponses problems = new ProblemResponses();
+
+    RequestHandler(Router router, AccessControl accessControl, Admission admission, RequestMonitor monitor) {
+        this.router = router;
+        this.accessControl = accessControl;
+        this.admission = admission;
+        this.monitor = monitor;
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        // The idle timeout applies to stalled transfers, and not to the time that an operation takes.
+        request.addIdleTimeoutListener(_ -> false);
+        response.getHeaders().add(NO_SNIFFING);
+        var exchange = new HttpExchange(request);
+        try {
+            try {
+                Route route = router.findRoute(
+                        request.getMethod(), request.getHttpURI().getPath(), exchange.getParameters());
+                serveRoute(route, exchange, request, response);
+            } catch (ApiException error) {
+                problems.sendProblem(response, exchange.getBody(), error);
+            }
+            callback.succeeded();
+        } catch (IOException | UncheckedIOException | JacksonException exception) {
+            LOGGER.debug("cannot send the response to {}", request.getHttpURI().getPath(), exception);
+            callback.failed(new EofException(exception));
+        }
+        return true;
+    }
+
+    private void serveRoute(Route route, HttpExchange exchange, Request request, Response response) {
+        AccessControl.Caller caller = accessControl.identifyCaller(request);
+        var call = new RequestMonitor.Call(route, caller, request, exchange.getParameters());
+        try {
+            accessControl.checkAccess(request, caller, route.role());
+            exchange.parseQueryParameters(route.queryParameters());
+            admission.runAdmitted(route.loadClass(), exchange, () -> {
+                Object result = runOperation(route, exchange);
+                monitor.recordSuccess(call, result);
+                sendResult(route, result, response);
+            });
+        } catch (ApiException error) {
+            monitor.recordFailure(call, error.getCode());
+            throw error;
+        }
+    }
+
+    private static @Nullable Object runOperation(Route route, Exchange exchange) {
+        try {
+            return route.operation().apply(exchange);
+        } catch (ApiException error) {
+            throw error;
+        } catch (RuntimeException | Error failure) {
+            LOGGER.error("{} {} failed", route.method(), route.path(), failure);
+            throw new ApiException(ErrorCode.INTERNAL, "internal error: " + failure, failure);
+        }
+    }
+
+    /** Streams JSON, so that a large answer is not held twice. A small one leaves in a single write. */
+    private static void sendResult(Route route, @Nullable Object result, Response response) {
+        response.setStatus(route.successStatus());
+        try {
+            if (result instanceof byte[] document) {
+                response.getHeaders()
+                        .put(HttpHeader.CONTENT_TYPE, route.contentType())
+                        .put(HttpHeader.CACHE_CONTROL, "no-cache")
+                        .put("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+                Content.Sink.write(response, true, ByteBuffer.wrap(document));
+            } else if (route.successStatus() != 204) {
+                response.getHeaders().add(JSON_CONTENT);
+                ApiJson.MAPPER.writeValue(new ResponseStream(response), result);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

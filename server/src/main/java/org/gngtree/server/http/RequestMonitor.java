@@ -1,0 +1,81 @@
+package org.gngtree.server.http;
+
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Map;
+import org.eclipse.jetty.server.Request;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.server.monitor.AuditEntry;
+import org.gngtree.server.monitor.AuditLog;
+import org.gngtree.server.monitor.NodeMonitors;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the outcome of each request to the counters and to the audit log, before its reply is sent. */
+final class RequestMonitor {
+    private final NodeMonitors monitors;
+
+    RequestMonitor(NodeMonitors monitors) {
+        this.monitors = monitors;
+    }
+
+    void recordSuccess(Call call, @Nullable Object result) {
+        long elapsedNanos = System.nanoTime() - call.request.getBeginNanoTime();
+        if (call.route.loadClass() == Route.LoadClass.QUERY) {
+            monitors.queries().recordAnswer(elapsedNanos);
+        }
+        recordOutcome(call, null, result);
+    }
+
+    void recordFailure(Call call, ErrorCode code) {
+        if (call.route.loadClass() == Route.LoadClass.QUERY && code.getHttpStatus() >= 500) {
+            monitors.queries().recordFailure();
+        }
+        recordOutcome(call, code, null);
+    }
+
+    private void recordOutcome(Call call, @Nullable ErrorCode code, @Nullable Object result) {
+        Route route = call.route;
+        monitors.requests().countRequest(route.method(), route.path(), code);
+        AuditLog.Category category = selectCategory(route, code);
+        if (category == null) {
+            return;
+        }
+        monitors.auditLog()
+                .addEntry(
+                        category,
+                        new AuditEntry(
+                                AuditEntry.FORMAT_VERSION,
+                                Instant.now(),
+                                call.caller.tokenId(),
+                                call.caller.role().name().toLowerCase(Locale.ROOT),
+                                Request.getRemoteAddr(call.request),
+                                route.method(),
+                                route.path(),
+                                call.parameters,
+                                code == null ? route.successStatus() : code.getHttpStatus(),
+                                code,
+                                AuditEntry.Result.summarizeResult(result)));
+        // An upload changes nothing visible until its import is committed, and a refusal under overload must not wait.
+        if (category == AuditLog.Category.CHANGES
+                && route.loadClass() != Route.LoadClass.UPLOAD
+                && code != ErrorCode.OVERLOADED) {
+            monitors.auditLog().flushEntries(category);
+        }
+    }
+
+    /** Returns null for a read of status, which monitors poll. */
+    private static AuditLog.@Nullable Category selectCategory(Route route, @Nullable ErrorCode code) {
+        if (code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.FORBIDDEN) {
+            return AuditLog.Category.REFUSALS;
+        }
+        if (route.changesState()) {
+            return AuditLog.Category.CHANGES;
+        }
+        return route.loadClass() == Route.LoadClass.QUERY || !route.method().equals("GET")
+                ? AuditLog.Category.QUERIES
+                : null;
+    }
+
+    /** A routed request. */
+    record Call(Route route, AccessControl.Caller caller, Request request, Map<String, String> parameters) {}
+}

@@ -1,0 +1,63 @@
+package org.gngtree.server.monitor;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.Answer;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the audit log. It holds neither a token nor a request body, nor an error message, which may quote one.
+ *
+ * @param tokenId the start of the token's SHA-256 hash; null without a valid token
+ * @param route the path template, which {@code parameters} fills in
+ * @param code null for a success
+ */
+public record AuditEntry(
+        int formatVersion,
+        Instant time,
+        @Nullable String tokenId,
+        String role,
+        String remoteAddress,
+        String method,
+        String route,
+        Map<String, String> parameters,
+        int status,
+        @Nullable ErrorCode code,
+        @Nullable Result result) {
+    public static final int FORMAT_VERSION = 1;
+
+    /** What a request created or read. */
+    public record Result(
+            @Nullable Long buildId,
+            @Nullable Long importId,
+            @Nullable String dataset,
+            @Nullable Long version,
+            @Nullable Long hitCount) {
+        /** Returns null for a reply that names nothing of interest. */
+        public static @Nullable Result summarizeResult(@Nullable Object reply) {
+            return switch (reply) {
+                case Answer answer -> new Result(null, null, null, answer.version(), (long) answer.ids().length);
+                case BuildStatus build -> new Result(build.id(), null, build.dataset(), null, null);
+                case ImportSession session -> new Result(null, session.id(), null, null, null);
+                case DatasetStatus dataset -> new Result(null, null, dataset.name(), null, null);
+                case Map<?, ?> wrapper
+                when wrapper.get("answers") instanceof List<?> answers -> summarizeBatch(answers);
+                case null, default -> null;
+            };
+        }
+
+        private static @Nullable Result summarizeBatch(List<?> elements) {
+            List<Answer> answers = elements.stream().map(Answer.class::cast).toList();
+            long hitCount =
+                    answers.stream().mapToLong(answer -> answer.ids().length).sum();
+            return answers.isEmpty()
+                    ? null
+                    : new Result(null, null, null, answers.getFirst().version(), hitCount);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package org.gngtree.server.monitor;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import java.lang.ref.Reference;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.NodeStatus;
+import org.gngtree.api.QueryStatistics;
+import org.gngtree.cluster.monitor.QueryCounters;
+
+/**
+ * Renders the metrics of a node in the Prometheus text format.
+ *
+ * <p>Each scrape fills a new registry. Micrometer is therefore absent from start-up and from the path of a query, and
+ * the series of a deleted dataset or a former leader end by themselves.
+ */
+public final class MetricsExporter {
+    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private MetricsExporter() {}
+
+    public static byte[] exportMetrics(ClusterApi api, NodeMonitors monitors) {
+        var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        // A gauge refers weakly to the object that it measures.
+        var diskSpace = new DiskSpaceMetrics(monitors.dataDirectory().toFile());
+        try {
+            List.of(
+                            diskSpace,
+                            new JvmMemoryMetrics(),
+                            new ProcessorMetrics(),
+                            new UptimeMetrics(),
+                            new FileDescriptorMetrics())
+                    .forEach(binder -> binder.bindTo(registry));
+            addRequestMetrics(registry, monitors);
+            var gauges = new Gauges(registry);
+            NodeStatus node = api.getNodeStatus();
+            gauges.addFlag(
+                    "gngtree.node.ready", "Whether the node has the current catalog and is registered", node.ready());
+            gauges.addFlag("gngtree.node.leader", "Whether the node is the leader", node.leader());
+            gauges.addFlag("gngtree.node.voting", "Whether the node takes part in elections", node.voting());
+            if (node.leader()) {
+                ClusterMetrics.addMetrics(gauges, api, Instant.now());
+            }
+            return registry.scrape().getBytes(StandardCharsets.UTF_8);
+        } finally {
+            Reference.reachabilityFence(diskSpace);
+            registry.close();
+        }
+    }
+
+    private static void addRequestMetrics(PrometheusMeterRegistry registry, NodeMonitors monitors) {
+        QueryStatistics.Node queries = monitors.queries().takeSnapshot();
+        Collector latencies = () -> createLatencyHistogram(queries);
+        registry.getPrometheusRegistry().register(latencies);
+        Counter.builder("gngtree.query.failures")
+                .description("Query requests that ended with a status of 500 or above")
+                .register(registry)
+                .increment((double) queries.failureCount());
+        monitors.requests()
+                .forEachCount((labels, count) -> Counter.builder("gngtree.http.requests")
+                        .description("HTTP requests by route and by outcome, which is ok or an error code")
+                        .tags(labels)
+                        .register(registry)
+                        .increment(count.doubleValue()));
+        Counter.builder("gngtree.audit.dropped.entries")
+                .description("Audit entries that were not written")
+                .register(registry)
+                .increment((double) monitors.auditLog().getDroppedEntryCount());
+    }
+
+    private static HistogramSnapshot createLatencyHistogram(QueryStatistics.Node queries) {
+        List<Double> upperBounds = new ArrayList<>(QueryCounters.BUCKET_UPPER_BOUNDS_SECONDS);
+        upperBounds.add(Double.POSITIVE_INFINITY);
+        return HistogramSnapshot.builder()
+                .name("gngtree_query_duration_seconds")
+                .help("The time from the arrival of a query request to its answer")
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, queries.bucketCounts()))
+                        .sum(queries.totalSeconds())
+                        .build())
+                .build();
+    }
+}

@@ -1,0 +1,7 @@
+package org.gngtree.server.monitor;
+
+import java.nio.file.Path;
+import org.gngtree.cluster.monitor.QueryCounters;
+
+/** The recorders of one node, and the data directory whose file system the metrics describe. */
+public record NodeMonitors(QueryCounters queries, RequestCounters requests, AuditLog auditLog, Path dataDirectory) {}

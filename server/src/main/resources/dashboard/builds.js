@@ -1,0 +1,84 @@
+// The build queue and the schedules.
+
+import { callApi } from './api.js';
+import { createBadge, createElement, createLink, createNote, createTable, setContent } from './dom.js';
+import { formatCompactCount, formatSeconds, formatTime } from './format.js';
+
+const STATE_TONES = { queued: 'neutral', running: 'active', committed: 'good', failed: 'bad', cancelled: 'warning' };
+const MAX_FINISHED_BUILD_COUNT = 50;
+
+let builds = [];
+let selectedBuildId = null;
+
+/** Returns the build that the user selected, or else the running one, or else the latest committed one. */
+export function getSelectedBuild() {
+  return builds.find((build) => build.id === selectedBuildId)
+    ?? builds.find((build) => build.state === 'running')
+    ?? builds.findLast((build) => build.state === 'committed');
+}
+
+export async function refreshBuilds() {
+  ({ builds } = await callApi('builds'));
+  renderBuilds();
+  const running = builds.find((build) => build.state === 'running');
+  const queuedCount = builds.filter((build) => build.state === 'queued').length;
+  setContent('queue-summary', `${running ? 1 : 0} running, ${queuedCount} queued`);
+  return [running
+    ? [`Build ${running.id}`, `${formatProgress(running)} ${running.phase}`, running.waiting_reason ? 'warning' : 'active']
+    : ['Build', 'idle']];
+}
+
+export async function refreshSchedules() {
+  const { schedules } = await callApi('schedules');
+  setContent('schedules', schedules.length === 0 ? null : createTable([
+    ['Scheduled dataset', (schedule) => schedule.dataset, 'text'],
+    ['Cron', (schedule) => createElement('code', {}, schedule.cron)],
+    ['Time zone', (schedule) => schedule.time_zone],
+    ['Next due', (schedule) => formatTime(schedule.next_due_time)],
+    ['Status', createScheduleStatus, 'text'],
+  ], schedules));
+}
+
+function renderBuilds() {
+  const isUnfinished = (build) => build.state === 'queued' || build.state === 'running';
+  const finished = builds.filter((build) => !isUnfinished(build)).slice(-MAX_FINISHED_BUILD_COUNT).reverse();
+  const selected = getSelectedBuild();
+  setContent('builds', builds.length === 0 ? createNote('No build has been submitted.') : createTable([
+    ['Build', (build) => createLink(build.id, () => toggleSelection(build.id))],
+    ['Dataset', (build) => build.dataset, 'text'],
+    ['Rows', (build) => formatCompactCount(build.row_count), 'number'],
+    ['Submitted', (build) => formatTime(build.submit_time)],
+    ['State', (build) => createBadge(build.state, STATE_TONES[build.state])],
+    ['Progress', describeProgress, 'text'],
+  ], [...builds.filter(isUnfinished), ...finished], (build) => build === selected));
+}
+
+function toggleSelection(buildId) {
+  selectedBuildId = selectedBuildId === buildId ? null : buildId;
+  renderBuilds();
+}
+
+function formatProgress(build) {
+  return `${Math.floor(build.progress * 100)}%`;
+}
+
+function describeProgress(build) {
+  switch (build.state) {
+    case 'running':
+      return createElement('span', {},
+        createElement('progress', { value: build.progress }),
+        `${formatProgress(build)} ${build.phase}`,
+        build.waiting_reason && createElement('p', { className: 'notice warning' }, build.waiting_reason));
+    case 'committed':
+      return `version ${build.version} in ${formatSeconds(build.elapsed_seconds)}`;
+    default:
+      return build.error ?? build.waiting_reason;
+  }
+}
+
+function createScheduleStatus(schedule) {
+  const problems = ['failed', 'overdue'].filter((problem) => schedule[problem]);
+  return createElement('span', {},
+    problems.length > 0 ? createBadge(problems.join(', '), 'bad') : createBadge('on time', 'good'),
+    schedule.warning && createElement('p', { className: 'notice warning' }, schedule.warning));
+}

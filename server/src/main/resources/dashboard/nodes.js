@@ -1,0 +1,52 @@
+// The health of the nodes, as the leader sees it.
+
+import { callApi } from './api.js';
+import { createBadge, createElement, createTable, setContent } from './dom.js';
+import { compareNames, formatBytes, formatCount } from './format.js';
+
+export async function refreshNodes() {
+  const cluster = await callApi('cluster');
+  const nodes = cluster.nodes
+    .map((node) => ({ ...node, ...classifyNode(node, cluster) }))
+    .sort((first, second) => compareNames(first.name, second.name));
+  const isWorker = (node) => node.role === 'worker';
+  setContent('node-summary', `${cluster.replica_count} replicas per file`);
+  setContent('node-grid', ...nodes.map((node) =>
+    createElement('span', { className: node.tone, title: `${node.name}: ${node.state}` })));
+  setContent('nodes', createTable([
+    ['Node', (node) => node.name, 'text'],
+    ['State', (node) => createBadge(node.state, node.tone)],
+    ['Zone', (node) => node.zone, 'text'],
+    ['Files', (node) => (isWorker(node) ? formatCount(node.blob_count) : null), 'number'],
+    ['Free disk', (node) => (isWorker(node) ? formatBytes(node.usable_disk_bytes) : null), 'number'],
+  ], nodes.toSorted((first, second) => first.rank - second.rank)));
+  return [
+    createAliveTile('Coordinators up', nodes.filter((node) => !isWorker(node))),
+    createAliveTile('Workers up', nodes.filter(isWorker)),
+    createReplicationTile(cluster),
+  ];
+}
+
+/** The rank puts the nodes that need attention at the top of the table. */
+function classifyNode(node, cluster) {
+  if (!node.alive) {
+    return { state: 'down', tone: 'bad', rank: 0 };
+  }
+  if (node.draining) {
+    return { state: 'draining', tone: 'warning', rank: 1 };
+  }
+  return node.name === cluster.leader ? { state: 'leader', tone: 'active', rank: 2 } : { state: 'up', tone: 'good', rank: 3 };
+}
+
+function createAliveTile(title, nodes) {
+  const aliveCount = nodes.filter((node) => node.alive).length;
+  return [title, `${aliveCount} of ${nodes.length}`, aliveCount < nodes.length ? 'bad' : 'good'];
+}
+
+function createReplicationTile(cluster) {
+  if (cluster.unavailable_blob_count > 0) {
+    return ['Unavailable files', formatCount(cluster.unavailable_blob_count), 'bad'];
+  }
+  const count = cluster.under_replicated_blob_count;
+  return ['Under-replicated files', formatCount(count), count > 0 ? 'warning' : 'good'];
+}

@@ -1,0 +1,113 @@
+// A treemap of one tree node: a tile per child, divided into its own children. An area is proportional to a row count.
+
+import { callApi, getDatasetPath } from './api.js';
+import { createElement, createErrorNotice, createLink, getElement, setContent } from './dom.js';
+import { formatCompactCount, formatCount, sumValues } from './format.js';
+
+const MIN_CAPTION_WIDTH = 62;
+const MIN_CAPTION_HEIGHT = 24;
+
+const map = getElement('tree-map');
+
+/** Identifies the version on display; null after a failure, so that the next refresh tries again. */
+let shownKey = null;
+let latestRequestNumber = 0;
+
+/** Shows the root of a version, which is a row of the dataset table or undefined, unless that version is on display. */
+export async function showTree(target) {
+  const key = target ? `${target.dataset}/${target.version}/${target.tree_digest}` : '';
+  if (key === shownKey) {
+    return;
+  }
+  shownKey = key;
+  setContent('tree-title', target ? `${target.dataset}, version ${target.version}` : 'No dataset has a version.');
+  if (target) {
+    await showNode(target, []);
+  } else {
+    latestRequestNumber++;
+    ['tree-path', 'tree-map', 'tree-details'].forEach((id) => setContent(id));
+  }
+}
+
+function fetchNode(target, path) {
+  return callApi(getDatasetPath(target.dataset, `tree?version=${target.version}&path=${path.join('.')}`));
+}
+
+async function showNode(target, path) {
+  const requestNumber = ++latestRequestNumber;
+  try {
+    const node = await fetchNode(target, path);
+    // A child whose shard is unreachable is drawn undivided.
+    const children = await Promise.all(node.children.map((child) =>
+      (child.leaf ? null : fetchNode(target, [...path, child.index]).catch(() => null))));
+    if (requestNumber === latestRequestNumber) {
+      renderNode(target, path, node, children);
+    }
+  } catch (error) {
+    if (requestNumber === latestRequestNumber) {
+      shownKey = null;
+      map.replaceChildren(createErrorNotice(error));
+    }
+  }
+}
+
+function renderNode(target, path, node, childNodes) {
+  getElement('tree-path').replaceChildren(createLink('root', () => showNode(target, [])), ...path.flatMap((index, depth) =>
+    ['›', createLink(`child ${index}`, () => showNode(target, path.slice(0, depth + 1)))]));
+  const children = node.children.map((child, position) => ({ ...child, children: childNodes[position]?.children ?? [] }));
+  const bounds = { x: 0, y: 0, width: map.clientWidth, height: map.clientHeight };
+  map.replaceChildren(...layOutTiles(children, bounds).map((tile) =>
+    createTile(tile, bounds, () => showNode(target, [...path, tile.child.index]))));
+  setContent('tree-details', [
+    `${formatCount(node.row_count)} rows`,
+    node.children.length === 0 ? 'a leaf' : `${node.children.length} children`,
+    node.row_count > 0 && `ids ${formatCount(node.min_id)} to ${formatCount(node.max_id)}`,
+    node.radius !== undefined && `radius ${node.radius.toPrecision(3)}`,
+    node.workers && `shard ${node.shard} on ${node.workers.join(', ')}`,
+  ].filter(Boolean).join(' · '));
+}
+
+function createTile(tile, bounds, onclick) {
+  const { child, width, height } = tile;
+  const title = `child ${child.index}: ${formatCount(child.row_count)} rows`
+    + (child.leaf ? ', a leaf' : '') + (child.shard === undefined ? '' : `, shard ${child.shard}`);
+  const innerBounds = { x: 0, y: 0, width, height };
+  const subtiles = layOutTiles(child.children, innerBounds).map((subtile) => createElement('span', {
+    className: 'subtile',
+    style: { ...getPosition(subtile, innerBounds), '--lightness': `${58 + (subtile.child.index * 7) % 23}%` },
+  }));
+  const hasCaption = width >= MIN_CAPTION_WIDTH && height >= MIN_CAPTION_HEIGHT;
+  const style = { ...getPosition(tile, bounds), '--hue': 165 + (child.index * 47) % 120 };
+  return createElement('button', { type: 'button', className: 'tile', title, ariaLabel: title, onclick, style },
+    hasCaption ? createElement('span', { className: 'caption' }, `${child.index} · ${formatCompactCount(child.row_count)}`) : null,
+    ...subtiles);
+}
+
+function getPosition(tile, bounds) {
+  return {
+    left: `${100 * tile.x / bounds.width}%`,
+    top: `${100 * tile.y / bounds.height}%`,
+    width: `${100 * tile.width / bounds.width}%`,
+    height: `${100 * tile.height / bounds.height}%`,
+  };
+}
+
+/** Splits the children, largest first, into two groups of similar row count, and the bounds across their longer side. */
+function layOutTiles(children, bounds) {
+  if (children.length <= 1) {
+    return children.map((child) => ({ ...bounds, child }));
+  }
+  const sorted = children.toSorted((first, second) => second.row_count - first.row_count);
+  const totalRowCount = sumValues(sorted.map((child) => child.row_count));
+  let firstRowCount = sorted[0].row_count;
+  let firstCount = 1;
+  while (firstRowCount + sorted[firstCount].row_count / 2 < totalRowCount / 2) {
+    firstRowCount += sorted[firstCount++].row_count;
+  }
+  const [start, size] = bounds.width >= bounds.height ? ['x', 'width'] : ['y', 'height'];
+  const firstSize = bounds[size] * firstRowCount / totalRowCount;
+  return [
+    ...layOutTiles(sorted.slice(0, firstCount), { ...bounds, [size]: firstSize }),
+    ...layOutTiles(sorted.slice(firstCount), { ...bounds, [start]: bounds[start] + firstSize, [size]: bounds[size] - firstSize }),
+  ];
+}
