@@ -25,6 +25,9 @@ public interface ClusterApi {
      */
     void uploadLabels(long importId, int chunkIndex, List<String> labels);
 
+    /** {@code POST /v1/imports/{id}/load}: the workers read files in parallel and store the chunks that are missing. */
+    void loadFiles(long importId, LoadRequest request);
+
     /** {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends all chunks atomically, in index order. */
     DatasetStatus commitImport(long importId, int chunkCount);
 

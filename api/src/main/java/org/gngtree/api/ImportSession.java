@@ -1,7 +1,14 @@
 package org.gngtree.api;
 
-/** An open import. Each chunk holds 1 to {@code maxChunkRowCount} rows. */
-public record ImportSession(long id, int maxChunkRowCount) {
+import java.util.List;
+
+/**
+ * An import. Each chunk holds 1 to {@code maxChunkRowCount} rows.
+ *
+ * @param open false if the idempotency key belongs to an import that is already committed or aborted
+ * @param storedChunkIndexes the chunks whose rows a resumed import need not send again
+ */
+public record ImportSession(long id, int maxChunkRowCount, boolean open, List<Integer> storedChunkIndexes) {
     /** The upper limit of a chunk's size for any dimension. */
     public static final int MAX_CHUNK_BYTES = 32 << 20;
 }

@@ -1,11 +1,21 @@
 package org.gngtree.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A file whose rows have the ids {@code firstId} to {@code firstId + rowCount - 1}.
  *
  * @param id counts the files of the dataset from 1; names need not be unique
  * @param removed whether the file is kept only for retained versions or for builds that were submitted earlier
+ * @param fingerprint the text with which the import identified the file's contents, if any
  */
-public record ImportedFile(long id, String name, long firstId, long rowCount, boolean labelled, boolean removed) {
+public record ImportedFile(
+        long id,
+        String name,
+        long firstId,
+        long rowCount,
+        boolean labelled,
+        boolean removed,
+        @Nullable String fingerprint) {
     public static final int MAX_NAME_LENGTH = 1024;
 }

@@ -1,19 +1,8 @@
 package org.gngtree.cli;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import org.gngtree.api.ClusterApi;
-import org.gngtree.api.DatasetStatus;
-import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.console.Console;
-import org.gngtree.cli.console.ProgressRowSource;
-import org.gngtree.client.DatasetImport;
 import org.gngtree.client.GngTreeClient;
-import org.gngtree.core.data.RowSource;
-import org.gngtree.formats.InvalidVectorFileException;
-import org.gngtree.formats.VectorFiles;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,37 +11,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "dataset", description = "Import, generate and manage datasets.", synopsisSubcommandLabel = "COMMAND")
 final class DatasetCommands {
-    private static final int IMPORT_BLOCK_BYTES = 1 << 20;
 
     private final Console console;
 
     DatasetCommands(Console console) {
         this.console = console;
-    }
-
-    @Command(name = "import", description = "Create a dataset or append to it: all files or none.")
-    void importFiles(
-            @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.") String name,
-            @Parameters(
-                            index = "1..*",
-                            arity = "1..*",
-                            paramLabel = "FILE",
-                            description = ".fbin, .fvecs or .npy files. Ids continue in this order.")
-                    List<Path> files,
-            @Mixin ConnectionOptions connection)
-            throws IOException {
-        RowSource rows = new ProgressRowSource(VectorFiles.open(files), console, "import");
-        int dimension = rows.getDimension();
-        try (GngTreeClient client = connection.createClient()) {
-            checkDimension(client, name, files.getFirst(), dimension);
-            try (DatasetImport upload =
-                    DatasetImport.begin(client, name, new ImportRequest(dimension, rows.getRowCount()))) {
-                rows.readBlocks(
-                        IMPORT_BLOCK_BYTES / (dimension * Float.BYTES),
-                        block -> upload.addRows(block.getValues(), block.getRowCount()));
-                console.printResult(upload.commitRows());
-            }
-        }
     }
 
     @Command(name = "generate", description = "Append synthetic rows, which the workers generate in parallel.")
@@ -133,20 +96,6 @@ final class DatasetCommands {
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
             console.printResult(client.rollBackDataset(name, version, null));
-        }
-    }
-
-    /** The cluster refuses another dimension too, but cannot name the file. */
-    private static void checkDimension(ClusterApi client, String name, Path file, int dimension)
-            throws InvalidVectorFileException {
-        for (DatasetStatus dataset : client.listDatasets()) {
-            if (dataset.name().equals(name) && dataset.dimension() != dimension) {
-                throw new InvalidVectorFileException(
-                        file,
-                        0,
-                        "has dimension %d, but dataset %s has dimension %d"
-                                .formatted(dimension, name, dataset.dimension()));
-            }
         }
     }
 }

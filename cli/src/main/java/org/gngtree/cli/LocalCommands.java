@@ -13,7 +13,6 @@ import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.local.LocalBuildResult;
 import org.gngtree.core.local.LocalBuilder;
 import org.gngtree.core.local.LocalIndex;
-import org.gngtree.formats.VectorFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +24,6 @@ import picocli.CommandLine.Parameters;
         description = "Build and query in this process, without a cluster.",
         synopsisSubcommandLabel = "COMMAND")
 final class LocalCommands {
-    private static final String FILES_DESCRIPTION = ".fbin, .fvecs or .npy files. Ids continue in this order.";
     private static final String THREADS_DESCRIPTION = "Default: one per processor.";
     private static final int MAX_THREAD_COUNT = 4096;
 
@@ -39,7 +37,9 @@ final class LocalCommands {
 
     @Command(name = "build", description = "Build an index in a directory. It has the same tree as a cluster's.")
     void buildIndex(
-            @Parameters(arity = "1..*", paramLabel = "FILE", description = FILES_DESCRIPTION) List<Path> files,
+            @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES_DESCRIPTION)
+                    List<String> files,
+            @Mixin InputOptions input,
             @Option(names = "--output", required = true, paramLabel = "DIR", description = "The directory to create.")
                     Path outputDirectory,
             @Mixin TreeOptions tree,
@@ -48,7 +48,7 @@ final class LocalCommands {
             throws IOException {
         long startNanos = System.nanoTime();
         LocalBuildResult result = LocalBuilder.build(
-                VectorFiles.open(files),
+                input.openFiles(files),
                 new TreeParameters(tree.seed, tree.leafSize),
                 outputDirectory,
                 resolveThreadCount(threadCount),
@@ -71,10 +71,12 @@ final class LocalCommands {
 
     @Command(name = "scan", description = "Answer queries by the reference full scan of vector files.")
     void scanFiles(
-            @Parameters(arity = "1..*", paramLabel = "FILE", description = FILES_DESCRIPTION) List<Path> files,
+            @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES_DESCRIPTION)
+                    List<String> files,
+            @Mixin InputOptions input,
             @Mixin QueryFileOption queryFile)
             throws IOException {
-        RowSource rows = new ProgressRowSource(VectorFiles.open(files), console, "scan");
+        RowSource rows = new ProgressRowSource(input.openFiles(files), console, "scan");
         LocalQueries.scanRows(rows, queryFile.readQueries(), console::printJsonLine);
     }
 

@@ -53,7 +53,7 @@ public final class Main {
         CommandLine commandLine = new CommandLine(main)
                 .addSubcommand(new DemoCommand(console))
                 .addSubcommand(new ClusterCommands(console))
-                .addSubcommand(new DatasetCommands(console))
+                .addSubcommand(new CommandLine(new DatasetCommands(console)).addSubcommand(new ImportCommand(console)))
                 .addSubcommand(new BuildCommands(console))
                 .addSubcommand(new ScheduleCommands(console))
                 .addSubcommand(new QueryCommand.Search(console))

@@ -2,8 +2,13 @@ package org.gngtree.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.gngtree.cli.query.QueryFile;
+import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFormat;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The option that names a file of queries. */
@@ -12,11 +17,52 @@ final class QueryFileOption {
     @Option(
             names = "--file",
             required = true,
-            paramLabel = "QUERIES.jsonl",
-            description = "One JSON query per line; - reads standard input.")
+            paramLabel = "QUERIES",
+            description = "One JSON query per line (- reads standard input) or, with --k, a vector file.")
     Path file;
 
+    @Option(
+            names = "--k",
+            paramLabel = "K",
+            description = "Read --file as a vector file, and find each row's K nearest neighbours.")
+    @Nullable
+    Integer k;
+
+    @Option(
+            names = "--query-column",
+            split = ",",
+            paramLabel = "NAME",
+            description = "With --k: the columns that form the vector. Default for HDF5: test.")
+    List<String> vectorColumns = new ArrayList<>();
+
+    @Option(
+            names = "--query-header",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "With --k: whether a CSV file has a header. Default: detected.")
+    @Nullable
+    Boolean hasHeader;
+
+    @Option(
+            names = "--query-decimal-comma",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "With --k: whether a CSV file writes 1,5 for 1.5. Default: detected.")
+    @Nullable
+    Boolean hasDecimalComma;
+
     List<QueryFile.Line> readQueries() throws IOException {
+        Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
+        if (k != null) {
+            List<String> columns = vectorColumns.isEmpty() && format.equals(Optional.of(VectorFormat.HDF5))
+                    ? List.of("test")
+                    : vectorColumns;
+            return QueryFile.readKnnQueries(
+                    file, new ReadOptions(columns, List.of(), null, hasHeader, hasDecimalComma), k);
+        }
+        if (VectorFormat.isVectorFile(file.toString()) && !format.equals(Optional.of(VectorFormat.JSON_LINES))) {
+            throw new IllegalArgumentException(file + " is a vector file, so --k must give the number of neighbours");
+        }
         return QueryFile.readQueries(file);
     }
 }

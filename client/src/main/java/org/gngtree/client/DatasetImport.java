@@ -1,13 +1,7 @@
 package org.gngtree.client;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
+import java.nio.FloatBuffer;
+import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
@@ -29,15 +23,11 @@ import org.gngtree.api.ImportSession;
  * }
  */
 public final class DatasetImport implements AutoCloseable {
-    private static final int PARALLEL_UPLOAD_COUNT = 4;
-
     private final ClusterApi client;
     private final ImportSession session;
     private final int dimension;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final BlockingQueue<ClusterApi> idleUploaders = new ArrayBlockingQueue<>(PARALLEL_UPLOAD_COUNT);
-    private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
-    private final ByteBuffer chunk;
+    private final ChunkUploader uploader;
+    private final FloatBuffer chunk;
     private long addedRowCount;
     private int chunkCount;
     private boolean committed;
@@ -46,11 +36,8 @@ public final class DatasetImport implements AutoCloseable {
         this.client = client;
         this.session = session;
         this.dimension = dimension;
-        chunk = ByteBuffer.allocate(session.maxChunkRowCount() * dimension * Float.BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN);
-        for (int index = 0; index < PARALLEL_UPLOAD_COUNT; index++) {
-            idleUploaders.add(client.withFirstEndpoint(index));
-        }
+        uploader = new ChunkUploader(client, session.id());
+        chunk = FloatBuffer.allocate(session.maxChunkRowCount() * dimension);
     }
 
     /** Opens an import that creates {@code dataset} or appends to it. */
@@ -69,9 +56,8 @@ public final class DatasetImport implements AutoCloseable {
         checkValues(values, valueCount);
         int offset = 0;
         while (offset < valueCount) {
-            int copiedCount = Math.min(valueCount - offset, chunk.remaining() / Float.BYTES);
-            chunk.asFloatBuffer().put(values, offset, copiedCount);
-            chunk.position(chunk.position() + copiedCount * Float.BYTES);
+            int copiedCount = Math.min(valueCount - offset, chunk.remaining());
+            chunk.put(values, offset, copiedCount);
             offset += copiedCount;
             if (!chunk.hasRemaining()) {
                 startUpload();
@@ -85,8 +71,7 @@ public final class DatasetImport implements AutoCloseable {
         if (chunk.position() > 0) {
             startUpload();
         }
-        executor.close();
-        throwFirstFailure();
+        uploader.finishUploads();
         DatasetStatus status = client.commitImport(session.id(), chunkCount);
         committed = true;
         return status;
@@ -94,8 +79,7 @@ public final class DatasetImport implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.shutdownNow();
-        executor.close();
+        uploader.close();
         if (!committed) {
             client.abortImport(session.id());
         }
@@ -104,51 +88,18 @@ public final class DatasetImport implements AutoCloseable {
     private void checkValues(float[] values, int valueCount) {
         for (int index = 0; index < valueCount; index++) {
             if (!Float.isFinite(values[index])) {
-                firstFailure.compareAndSet(
-                        null,
-                        new ApiException(
-                                ErrorCode.INVALID_REQUEST,
-                                "row " + (addedRowCount + index / dimension) + " of the import has the value "
-                                        + values[index] + "; every value must be finite"));
+                uploader.recordFailure(new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        "row " + (addedRowCount + index / dimension) + " of the import has the value " + values[index]
+                                + "; every value must be finite"));
                 break;
             }
         }
-        throwFirstFailure();
+        uploader.throwFirstFailure();
     }
 
     private void startUpload() {
-        ClusterApi uploader = takeUploader();
-        byte[] rows = Arrays.copyOf(chunk.array(), chunk.position());
+        uploader.startUpload(chunkCount++, null, chunk.flip(), List.of());
         chunk.clear();
-        int chunkIndex = chunkCount++;
-        executor.execute(() -> {
-            try {
-                uploader.uploadChunk(session.id(), chunkIndex, null, rows);
-            } catch (RuntimeException exception) {
-                firstFailure.compareAndSet(null, exception);
-            } finally {
-                idleUploaders.add(uploader);
-            }
-        });
-    }
-
-    private ClusterApi takeUploader() {
-        try {
-            ClusterApi uploader = idleUploaders.take();
-            throwFirstFailure();
-            return uploader;
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            ApiException failure = new ApiException(ErrorCode.UNAVAILABLE, "the import was interrupted", exception);
-            firstFailure.compareAndSet(null, failure);
-            throw failure;
-        }
-    }
-
-    private void throwFirstFailure() {
-        RuntimeException failure = firstFailure.get();
-        if (failure != null) {
-            throw failure;
-        }
     }
 }

@@ -17,6 +17,7 @@ import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -89,6 +90,13 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
         ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels");
         caller.executeCall(call.withJson(new ChunkLabels(labels)));
+    }
+
+    @Override
+    public void loadFiles(long importId, LoadRequest request) {
+        caller.executeCall(ApiCall.create("POST", "/v1/imports/" + importId + "/load")
+                .withJson(request)
+                .markLongRunning());
     }
 
     @Override

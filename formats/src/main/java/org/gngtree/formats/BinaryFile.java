@@ -4,21 +4,21 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.nio.channels.SeekableByteChannel;
+import org.gngtree.formats.storage.InputFile;
 
 /** An open input file with positional reads that report a premature end as a truncated file. */
 final class BinaryFile implements Closeable {
-    private final Path path;
-    private final FileChannel channel;
+    private final String location;
+    private final SeekableByteChannel channel;
 
-    BinaryFile(Path path) throws IOException {
-        this.path = path;
-        channel = FileChannel.open(path);
+    BinaryFile(InputFile input) throws IOException {
+        location = input.getLocation();
+        channel = input.openChannel();
     }
 
-    Path getPath() {
-        return path;
+    String getLocation() {
+        return location;
     }
 
     long getSize() throws IOException {
@@ -35,10 +35,11 @@ final class BinaryFile implements Closeable {
     /** Makes {@code buffer} hold {@code byteCount} bytes of the file, which are needed to read row {@code rowNumber}. */
     void readBytes(long position, ByteBuffer buffer, int byteCount, long rowNumber) throws IOException {
         buffer.clear().limit(byteCount);
+        channel.position(position);
         while (buffer.hasRemaining()) {
-            if (channel.read(buffer, position + buffer.position()) < 0) {
+            if (channel.read(buffer) < 0) {
                 throw new InvalidVectorFileException(
-                        path, rowNumber, "cannot be read: the file is truncated at " + getSize() + " bytes");
+                        location, rowNumber, "cannot be read: the file is truncated at " + getSize() + " bytes");
             }
         }
         buffer.flip();

@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 
 /** The encodings of one coordinate in a binary file. */
 enum ElementType {
+    UINT8(Byte.BYTES),
+    INT8(Byte.BYTES),
     FLOAT16(Short.BYTES),
     FLOAT32(Float.BYTES),
     FLOAT64(Double.BYTES);
@@ -27,6 +29,8 @@ enum ElementType {
         }
         for (int index = 0; index < count; index++) {
             destination[offset + index * stride] = switch (this) {
+                case UINT8 -> Byte.toUnsignedInt(source.get());
+                case INT8 -> source.get();
                 case FLOAT16 -> Float.float16ToFloat(source.getShort());
                 case FLOAT32 -> source.getFloat();
                 case FLOAT64 -> (float) source.getDouble();

@@ -20,7 +20,7 @@ public final class FbinFormat {
 
     /** Writes all rows of {@code rows}. The file appears, or replaces an existing one, only when it is complete. */
     public static void writeFile(Path file, RowSource rows) throws IOException {
-        if (!VectorFormat.FBIN.matchesExtension(file)) {
+        if (!VectorFormat.FBIN.matchesExtension(file.toString())) {
             throw new IllegalArgumentException("the output file must have the extension .fbin, got " + file);
         }
         if (rows.getRowCount() > MAX_ROW_COUNT) {
@@ -50,7 +50,8 @@ public final class FbinFormat {
                 Integer.toUnsignedLong(header.getInt()),
                 ElementType.FLOAT32,
                 ByteOrder.LITTLE_ENDIAN,
-                MatrixLayout.Arrangement.ROW_MAJOR);
+                MatrixLayout.Arrangement.ROW_MAJOR,
+                /* endsFile= */ true);
     }
 
     private static void writeRows(FileChannel channel, RowSource rows) throws IOException {

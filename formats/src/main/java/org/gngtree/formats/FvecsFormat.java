@@ -3,21 +3,22 @@ package org.gngtree.formats;
 import java.io.IOException;
 import java.nio.ByteOrder;
 
-/** The {@code .fvecs} format: for each row an int32 dimension and the float32 values, all little-endian. */
+/** The {@code .fvecs} and {@code .bvecs} formats: per row a little-endian int32 dimension, then the values. */
 final class FvecsFormat {
     private FvecsFormat() {}
 
-    static MatrixLayout parseLayout(BinaryFile file) throws IOException {
+    static MatrixLayout parseLayout(BinaryFile file, ElementType elementType) throws IOException {
         long dimension =
                 Integer.toUnsignedLong(file.readHeader(0, Integer.BYTES).getInt());
         // A partial last row counts, so that the reader reports it as truncated.
-        long rowCount = Math.ceilDiv(file.getSize(), Integer.BYTES + dimension * Float.BYTES);
+        long rowCount = Math.ceilDiv(file.getSize(), Integer.BYTES + dimension * elementType.getByteCount());
         return new MatrixLayout(
                 0,
                 rowCount,
                 dimension,
-                ElementType.FLOAT32,
+                elementType,
                 ByteOrder.LITTLE_ENDIAN,
-                MatrixLayout.Arrangement.PREFIXED_ROWS);
+                MatrixLayout.Arrangement.PREFIXED_ROWS,
+                /* endsFile= */ true);
     }
 }

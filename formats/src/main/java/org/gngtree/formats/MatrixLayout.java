@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
  * The location and encoding of the rows of a binary file, as its header declares them.
  *
  * @param dataOffset the file position of the first row
+ * @param endsFile whether nothing may follow the last row
  */
 record MatrixLayout(
         long dataOffset,
@@ -13,7 +14,8 @@ record MatrixLayout(
         long dimension,
         ElementType elementType,
         ByteOrder byteOrder,
-        Arrangement arrangement) {
+        Arrangement arrangement,
+        boolean endsFile) {
 
     /** The order of the elements. */
     enum Arrangement {

@@ -2,9 +2,9 @@ package org.gngtree.formats;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import org.gngtree.core.data.RowBlock;
+import java.util.List;
 import org.gngtree.formats.MatrixLayout.Arrangement;
+import org.gngtree.formats.storage.InputFile;
 
 /** Reads the rows of a binary file whose rows all have the same size, through one buffer of 1 MiB. */
 final class MatrixReader implements RowReader {
@@ -24,23 +24,16 @@ final class MatrixReader implements RowReader {
     }
 
     private MatrixReader(BinaryFile file, MatrixLayout layout) throws IOException {
-        if (layout.dimension() < 1 || layout.dimension() > RowBlock.MAX_DIMENSION) {
-            throw new InvalidVectorFileException(
-                    file.getPath(),
-                    0,
-                    "has dimension " + layout.dimension() + ", but the dimension must be 1 to "
-                            + RowBlock.MAX_DIMENSION);
-        }
         this.file = file;
         this.layout = layout;
-        dimension = (int) layout.dimension();
+        dimension = RowReader.checkDimension(file.getLocation(), layout.dimension());
         rowBytes = (int) layout.getRowBytes();
         buffer = ByteBuffer.allocate(Math.clamp(file.getSize(), rowBytes, BUFFER_BYTES))
                 .order(layout.byteOrder());
     }
 
-    static MatrixReader open(Path path, LayoutParser parser) throws IOException {
-        BinaryFile file = new BinaryFile(path);
+    static MatrixReader open(InputFile input, LayoutParser parser) throws IOException {
+        BinaryFile file = new BinaryFile(input);
         try {
             return new MatrixReader(file, parser.parseLayout(file));
         } catch (IOException | RuntimeException exception) {
@@ -57,18 +50,18 @@ final class MatrixReader implements RowReader {
     /** Also checks that the size of the file agrees with its header. */
     @Override
     public long countRows() throws IOException {
-        long dataBytes = file.getSize() - layout.dataOffset();
+        long dataBytes = Math.max(0, file.getSize() - layout.dataOffset());
         if (dataBytes / rowBytes < layout.rowCount()) {
             throw new InvalidVectorFileException(
-                    file.getPath(),
+                    file.getLocation(),
                     findFirstIncompleteRow(dataBytes),
                     "is truncated: " + file.getSize() + " bytes are too few for " + layout.rowCount()
                             + " rows of dimension " + dimension);
         }
         long extraBytes = dataBytes - layout.rowCount() * rowBytes;
-        if (extraBytes > 0) {
+        if (extraBytes > 0 && layout.endsFile()) {
             throw new InvalidVectorFileException(
-                    file.getPath(),
+                    file.getLocation(),
                     layout.rowCount(),
                     "is not declared in the header: " + extraBytes + " bytes follow the " + layout.rowCount()
                             + " rows of dimension " + dimension);
@@ -77,7 +70,7 @@ final class MatrixReader implements RowReader {
     }
 
     @Override
-    public void readRows(int rowCount, float[] destination, int offset) throws IOException {
+    public void readRows(int rowCount, float[] destination, int offset, List<String> labels) throws IOException {
         boolean columnMajor = layout.arrangement() == Arrangement.COLUMN_MAJOR;
         int maxBatchRowCount = buffer.capacity() / rowBytes;
         for (int firstIndex = 0; firstIndex < rowCount; firstIndex += maxBatchRowCount) {
@@ -89,6 +82,11 @@ final class MatrixReader implements RowReader {
             }
             nextRow += batchRowCount;
         }
+    }
+
+    @Override
+    public void skipRows(long rowCount) {
+        nextRow += rowCount;
     }
 
     @Override
@@ -121,7 +119,7 @@ final class MatrixReader implements RowReader {
         int rowDimension = buffer.getInt();
         if (rowDimension != dimension) {
             throw new InvalidVectorFileException(
-                    file.getPath(),
+                    file.getLocation(),
                     rowNumber,
                     "has dimension " + rowDimension + ", but row 0 has dimension " + dimension);
         }

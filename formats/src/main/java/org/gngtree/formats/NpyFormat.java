@@ -28,12 +28,13 @@ final class NpyFormat {
     static MatrixLayout parseLayout(BinaryFile file) throws IOException {
         ByteBuffer prefix = file.readHeader(0, LENGTH_OFFSET + Integer.BYTES);
         if (!prefix.slice(0, MAGIC.limit()).equals(MAGIC)) {
-            throw new InvalidVectorFileException(file.getPath(), "does not start with the magic string of .npy files");
+            throw new InvalidVectorFileException(
+                    file.getLocation(), "does not start with the magic string of .npy files");
         }
         int majorVersion = prefix.get(MAGIC.limit());
         if (majorVersion < 1 || majorVersion > MAX_MAJOR_VERSION) {
             throw new InvalidVectorFileException(
-                    file.getPath(), ".npy version must be 1 to " + MAX_MAJOR_VERSION + ", got " + majorVersion);
+                    file.getLocation(), ".npy version must be 1 to " + MAX_MAJOR_VERSION + ", got " + majorVersion);
         }
         int headerOffset = LENGTH_OFFSET + (majorVersion == 1 ? Short.BYTES : Integer.BYTES);
         long headerBytes = majorVersion == 1
@@ -41,7 +42,8 @@ final class NpyFormat {
                 : Integer.toUnsignedLong(prefix.getInt(LENGTH_OFFSET));
         if (headerBytes > MAX_HEADER_BYTES) {
             throw new InvalidVectorFileException(
-                    file.getPath(), "the header must have at most " + MAX_HEADER_BYTES + " bytes, got " + headerBytes);
+                    file.getLocation(),
+                    "the header must have at most " + MAX_HEADER_BYTES + " bytes, got " + headerBytes);
         }
         String header = StandardCharsets.UTF_8
                 .decode(file.readHeader(headerOffset, (int) headerBytes))
@@ -56,7 +58,8 @@ final class NpyFormat {
                 Long.parseLong(shape.group(2)),
                 ElementType.valueOf("FLOAT" + Integer.parseInt(type.group(2)) * Byte.SIZE),
                 type.group(1).equals("<") ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN,
-                order.group(1).equals("True") ? Arrangement.COLUMN_MAJOR : Arrangement.ROW_MAJOR);
+                order.group(1).equals("True") ? Arrangement.COLUMN_MAJOR : Arrangement.ROW_MAJOR,
+                /* endsFile= */ true);
     }
 
     private static Pattern compileEntry(String key, String valuePattern) {
@@ -67,7 +70,7 @@ final class NpyFormat {
             throws InvalidVectorFileException {
         Matcher matcher = entry.matcher(header);
         if (!matcher.find()) {
-            throw new InvalidVectorFileException(file.getPath(), requirement + ", but the header is " + header);
+            throw new InvalidVectorFileException(file.getLocation(), requirement + ", but the header is " + header);
         }
         return matcher;
     }

@@ -1,70 +1,82 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Gatherers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
 
 /**
  * The rows of several files, concatenated in order. Opening checks the headers and sizes, and reading checks every
  * value. Each failure is an {@link InvalidVectorFileException}. No file stays open between calls.
  */
 public final class VectorFiles implements RowSource {
-    private final List<InputFile> files;
-    private final int dimension;
+    private static final int MAX_INSPECTION_THREAD_COUNT = 8;
 
-    private record InputFile(Path path, long rowCount) {}
+    private final List<VectorFile> files;
 
-    private VectorFiles(List<InputFile> files, int dimension) {
+    private VectorFiles(List<VectorFile> files) {
         this.files = files;
-        this.dimension = dimension;
     }
 
-    /** Opens one or more {@code .fbin}, {@code .fvecs} or {@code .npy} files of the same dimension. */
+    /** Opens one or more local files of the same dimension, with the default options. */
     public static RowSource open(List<Path> paths) throws IOException {
-        if (paths.isEmpty()) {
+        List<InputFile> inputs = new ArrayList<>();
+        for (Path path : paths) {
+            inputs.add(LocalFile.describeFile(path));
+        }
+        return open(inputs, ReadOptions.DEFAULT);
+    }
+
+    /** Opens one or more files of the same dimension. */
+    public static VectorFiles open(List<InputFile> inputs, ReadOptions options) throws IOException {
+        if (inputs.isEmpty()) {
             throw new IllegalArgumentException("at least one input file is required");
         }
-        List<InputFile> files = new ArrayList<>();
-        int dimension = 0;
-        for (Path path : paths) {
-            try (RowReader reader = VectorFormat.openReader(path)) {
-                if (files.isEmpty()) {
-                    dimension = reader.getDimension();
-                } else if (reader.getDimension() != dimension) {
-                    throw new InvalidVectorFileException(
-                            path,
-                            0,
-                            "has dimension " + reader.getDimension() + ", but " + paths.getFirst() + " has dimension "
-                                    + dimension);
-                }
-                files.add(new InputFile(path, reader.countRows()));
+        List<VectorFile> files = inspectFiles(inputs, options);
+        VectorFile first = files.getFirst();
+        for (VectorFile file : files) {
+            if (file.dimension() != first.dimension()) {
+                throw new InvalidVectorFileException(
+                        file.input().getLocation(),
+                        0,
+                        "has dimension " + file.dimension() + ", but "
+                                + first.input().getLocation() + " has dimension " + first.dimension());
             }
         }
-        return new VectorFiles(List.copyOf(files), dimension);
+        return new VectorFiles(files);
+    }
+
+    public List<VectorFile> getFiles() {
+        return files;
     }
 
     @Override
     public int getDimension() {
-        return dimension;
+        return files.getFirst().dimension();
     }
 
     @Override
     public long getRowCount() {
-        return files.stream().mapToLong(InputFile::rowCount).sum();
+        return files.stream().mapToLong(VectorFile::rowCount).sum();
     }
 
     /** Every block but the last has {@code maxBlockRowCount} rows, wherever the files end. */
     @Override
     public void readBlocks(int maxBlockRowCount, BlockConsumer consumer) throws IOException {
+        int dimension = getDimension();
         long totalRowCount = getRowCount();
         long firstId = 0;
         float[] values = new float[0];
         int filledRowCount = 0;
-        for (InputFile file : files) {
-            try (RowReader reader = reopenReader(file)) {
+        for (VectorFile file : files) {
+            try (VectorFile.RowCursor cursor = file.openCursor()) {
                 long rowNumber = 0;
                 while (rowNumber < file.rowCount()) {
                     int blockRowCount = (int) Math.min(maxBlockRowCount, totalRowCount - firstId);
@@ -72,8 +84,7 @@ public final class VectorFiles implements RowSource {
                         values = new float[Math.multiplyExact(blockRowCount, dimension)];
                     }
                     int rowCount = (int) Math.min(blockRowCount - filledRowCount, file.rowCount() - rowNumber);
-                    reader.readRows(rowCount, values, filledRowCount * dimension);
-                    checkValues(file.path(), rowNumber, rowCount, values, filledRowCount * dimension);
+                    cursor.readRows(rowNumber, rowCount, values, filledRowCount * dimension);
                     rowNumber += rowCount;
                     filledRowCount += rowCount;
                     if (filledRowCount == blockRowCount) {
@@ -86,26 +97,19 @@ public final class VectorFiles implements RowSource {
         }
     }
 
-    private RowReader reopenReader(InputFile file) throws IOException {
-        RowReader reader = VectorFormat.openReader(file.path());
-        if (reader.getDimension() != dimension) {
-            reader.close();
-            throw new InvalidVectorFileException(file.path(), "was modified while it was being read");
-        }
-        return reader;
-    }
-
-    private void checkValues(Path file, long firstRow, int rowCount, float[] values, int offset)
-            throws InvalidVectorFileException {
-        for (int index = 0; index < rowCount * dimension; index++) {
-            float value = values[offset + index];
-            if (!Float.isFinite(value)) {
-                throw new InvalidVectorFileException(
-                        file,
-                        firstRow + index / dimension,
-                        "has " + value + " in column " + index % dimension
-                                + " (both count from 0); every value must be a finite float32");
-            }
+    private static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
+        try {
+            return inputs.stream()
+                    .gather(Gatherers.<InputFile, VectorFile>mapConcurrent(MAX_INSPECTION_THREAD_COUNT, input -> {
+                        try {
+                            return VectorFile.inspectFile(input, options);
+                        } catch (IOException exception) {
+                            throw new UncheckedIOException(exception);
+                        }
+                    }))
+                    .toList();
+        } catch (UncheckedIOException exception) {
+            throw Objects.requireNonNull(exception.getCause());
         }
     }
 }

@@ -1,45 +1,78 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.gngtree.formats.storage.InputFile;
 
 /** The supported input formats. The file name's extension, in any letter case, selects one. */
-enum VectorFormat {
-    FBIN,
-    FVECS,
-    NPY;
+public enum VectorFormat {
+    FBIN(".fbin"),
+    FVECS(".fvecs"),
+    BVECS(".bvecs"),
+    NPY(".npy"),
+    HDF5(".hdf5 .h5"),
+    PARQUET(".parquet .pq"),
+    CSV(".csv .tsv .txt"),
+    JSON_LINES(".jsonl .ndjson");
 
-    static RowReader openReader(Path file) throws IOException {
-        if (Files.isDirectory(file)) {
-            throw new InvalidVectorFileException(file, "is a directory, not a vector file");
-        }
-        return switch (detectFormat(file)) {
-            case FBIN -> MatrixReader.open(file, FbinFormat::parseLayout);
-            case FVECS -> MatrixReader.open(file, FvecsFormat::parseLayout);
-            case NPY -> MatrixReader.open(file, NpyFormat::parseLayout);
+    /** Separated by spaces. */
+    private final String extensions;
+
+    VectorFormat(String extensions) {
+        this.extensions = extensions;
+    }
+
+    public static Optional<VectorFormat> findFormat(String location) {
+        return Arrays.stream(values())
+                .filter(format -> format.matchesExtension(location))
+                .findFirst();
+    }
+
+    /** Selects the files of a directory. A {@code .txt} file is more often a description, so it must be named. */
+    public static boolean isVectorFile(String location) {
+        return findFormat(location).isPresent()
+                && !location.toLowerCase(Locale.ROOT).endsWith(".txt");
+    }
+
+    static VectorFormat requireFormat(String location) throws InvalidVectorFileException {
+        String allExtensions =
+                Arrays.stream(values()).map(format -> format.extensions).collect(Collectors.joining(" "));
+        return findFormat(location)
+                .orElseThrow(() ->
+                        new InvalidVectorFileException(location, "the extension must be one of " + allExtensions));
+    }
+
+    /** Returns whether a reader can start at any row without decoding the earlier ones. */
+    public boolean hasRandomAccess() {
+        return this != PARQUET && this != CSV && this != JSON_LINES;
+    }
+
+    RowReader openReader(InputFile input, ReadOptions options) throws IOException {
+        return switch (this) {
+            case FBIN -> openMatrix(input, options, FbinFormat::parseLayout);
+            case FVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.FLOAT32));
+            case BVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.UINT8));
+            case NPY -> openMatrix(input, options, NpyFormat::parseLayout);
+            case HDF5 -> Hdf5Reader.open(input, options);
+            case PARQUET -> ParquetReader.open(input, options);
+            case CSV -> CsvReader.open(input, options);
+            case JSON_LINES -> JsonLinesReader.open(input, options);
         };
     }
 
-    private static VectorFormat detectFormat(Path file) throws InvalidVectorFileException {
-        for (VectorFormat format : values()) {
-            if (format.matchesExtension(file)) {
-                return format;
-            }
+    boolean matchesExtension(String location) {
+        return Arrays.stream(extensions.split(" ", -1)).anyMatch(location.toLowerCase(Locale.ROOT)::endsWith);
+    }
+
+    private static RowReader openMatrix(InputFile input, ReadOptions options, MatrixReader.LayoutParser parser)
+            throws IOException {
+        if (options.labelColumn() != null) {
+            throw new InvalidVectorFileException(
+                    input.getLocation(), "has no labels; --label-column needs CSV, JSON Lines, Parquet or HDF5");
         }
-        String extensions =
-                Arrays.stream(values()).map(VectorFormat::getExtension).collect(Collectors.joining(", "));
-        throw new InvalidVectorFileException(file, "the extension must be one of " + extensions);
-    }
-
-    boolean matchesExtension(Path file) {
-        return file.toString().toLowerCase(Locale.ROOT).endsWith(getExtension());
-    }
-
-    private String getExtension() {
-        return "." + name().toLowerCase(Locale.ROOT);
+        return MatrixReader.open(input, parser);
     }
 }

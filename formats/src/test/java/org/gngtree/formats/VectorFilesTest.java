@@ -137,8 +137,7 @@ class VectorFilesTest {
         assertRefused("shape must be", Files.write(file, encodeNpy(1, "<f4", "False", "(1, 1, 1)", new byte[4])));
         assertRefused("version must be", Files.write(file, encodeNpy(4, "<f4", "False", "(1, 1)", new byte[4])));
         assertRefused("magic string", Files.writeString(file, "1.0, 2.0, 3.0, 4.0"));
-        assertRefused("extension must be one of .fbin", Files.writeString(directory.resolve("rows.txt"), "1"));
-        assertRefused("is a directory", directory);
+        assertRefused("extension must be one of .fbin", Files.writeString(directory.resolve("rows.xlsx"), "1"));
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.cluster.system.TransportOptions;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.search.ShardSearcher;
+import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeConfiguration;
@@ -96,7 +97,11 @@ public final class NodeServer {
         var clusterNode = new ClusterNode(
                 new NodeDescriptor(node.name(), node.role(), node.zone(), node.getTransportAddress(), endpoint),
                 createSettings(),
-                new NodeRuntime(scheduler, transport, new DirectoryDisk(directory.getBlobDirectory())),
+                new NodeRuntime(
+                        scheduler,
+                        transport,
+                        new DirectoryDisk(directory.getBlobDirectory()),
+                        AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE))),
                 node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory)) : null);
         clusterNode.start();
         ApiServer.start(

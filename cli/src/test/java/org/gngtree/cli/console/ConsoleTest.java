@@ -29,7 +29,7 @@ class ConsoleTest {
 
     @Test
     void escapesControlCharactersInTables() {
-        console.printResult(Map.of("files", List.of(new ImportedFile(1, NAME, 0, 2, true, false))));
+        console.printResult(Map.of("files", List.of(new ImportedFile(1, NAME, 0, 2, true, false, null))));
 
         assertThat(output.toString())
                 .hasLineCount(3)

@@ -56,14 +56,20 @@ public final class DatasetCommands {
     }
 
     /** Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. */
-    public record BeginImport(String key, String parameters, String dataset, int dimension, int maxChunkRowCount)
+    public record BeginImport(
+            String key,
+            String parameters,
+            String dataset,
+            int dimension,
+            int maxChunkRowCount,
+            Import.SourceFiles files)
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce("import/" + dataset + "/" + key, parameters, () -> {
                 checkDimension(editor.getBase(), dataset, dimension);
                 long id = editor.allocateId();
-                editor.putImport(Import.createOpen(id, dataset, dimension, maxChunkRowCount));
+                editor.putImport(Import.createOpen(id, dataset, dimension, maxChunkRowCount, files));
                 return id;
             });
         }
@@ -126,6 +132,7 @@ public final class DatasetCommands {
             String name = openImport.dataset();
             checkDimension(catalog, name, openImport.dimension());
             Dataset dataset = catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension()));
+            dataset.input().checkDuplicates(openImport);
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED));
             return 0;

@@ -1,10 +1,14 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 
 /**
  * The imported files of a dataset in id order, including the removed ones that a build or a version still pins.
@@ -39,6 +43,19 @@ public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileI
         return streamPresentFiles().anyMatch(InputFile::hasLabels);
     }
 
+    /** Throws if {@code source} would append a file that is already present, and does not allow that. */
+    void checkDuplicates(Import source) {
+        Set<String> fingerprints = new HashSet<>(source.files().fingerprints().values());
+        for (InputFile file : streamPresentFiles().toList()) {
+            if (!source.files().allowsDuplicates() && fingerprints.contains(file.fingerprint())) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "another import has meanwhile added " + file.name() + " to dataset '" + source.dataset()
+                                + "'; repeat the import without that file");
+            }
+        }
+    }
+
     /** Appends the chunks of a complete import. Consecutive chunks with the same file name form one file. */
     DatasetInput appendImport(Import source, long firstBuildId) {
         List<InputFile> allFiles = new ArrayList<>(files);
@@ -53,7 +70,13 @@ public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileI
             Import.Part next = source.chunks().get(rows.index() + 1);
             if (next == null || !Objects.equals(next.fileName(), rows.fileName())) {
                 String name = Objects.requireNonNullElse(rows.fileName(), "import-" + source.id());
-                allFiles.add(new InputFile(++fileId, name, List.copyOf(fileChunks), firstBuildId, null));
+                allFiles.add(new InputFile(
+                        ++fileId,
+                        name,
+                        source.files().fingerprints().get(name),
+                        List.copyOf(fileChunks),
+                        firstBuildId,
+                        null));
                 fileChunks.clear();
             }
         }
@@ -64,7 +87,8 @@ public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileI
     DatasetInput removeFile(long fileId, long endBuildId) {
         return withFiles(files.stream()
                 .map(file -> file.id() == fileId && file.endBuildId() == null
-                        ? new InputFile(fileId, file.name(), file.chunks(), file.firstBuildId(), endBuildId)
+                        ? new InputFile(
+                                fileId, file.name(), file.fingerprint(), file.chunks(), file.firstBuildId(), endBuildId)
                         : file)
                 .toList());
     }

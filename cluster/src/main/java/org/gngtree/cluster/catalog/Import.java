@@ -10,11 +10,13 @@ public record Import(
         String dataset,
         int dimension,
         int maxChunkRowCount,
+        SourceFiles files,
         State state,
         SortedMap<Integer, Part> chunks,
         SortedMap<Integer, Part> labels) {
-    static Import createOpen(long id, String dataset, int dimension, int maxChunkRowCount) {
-        return new Import(id, dataset, dimension, maxChunkRowCount, State.OPEN, TreePMap.empty(), TreePMap.empty());
+    static Import createOpen(long id, String dataset, int dimension, int maxChunkRowCount, SourceFiles files) {
+        return new Import(
+                id, dataset, dimension, maxChunkRowCount, files, State.OPEN, TreePMap.empty(), TreePMap.empty());
     }
 
     /** Returns the stored files of the same kind as {@code blobName}: rows or labels. */
@@ -26,12 +28,20 @@ public record Import(
         SortedMap<Integer, Part> parts =
                 TreePMap.fromSortedMap(selectParts(part.blobName())).plus(part.index(), part);
         return BlobNames.isLabels(part.blobName())
-                ? new Import(id, dataset, dimension, maxChunkRowCount, state, chunks, parts)
-                : new Import(id, dataset, dimension, maxChunkRowCount, state, parts, labels);
+                ? new Import(id, dataset, dimension, maxChunkRowCount, files, state, chunks, parts)
+                : new Import(id, dataset, dimension, maxChunkRowCount, files, state, parts, labels);
     }
 
     Import closeAs(State finalState) {
-        return new Import(id, dataset, dimension, maxChunkRowCount, finalState, TreePMap.empty(), TreePMap.empty());
+        return new Import(
+                id,
+                dataset,
+                dimension,
+                maxChunkRowCount,
+                SourceFiles.NONE,
+                finalState,
+                TreePMap.empty(),
+                TreePMap.empty());
     }
 
     /** The stored rows, or the stored labels, of chunk {@code index}. Only rows carry a {@code fileName}. */
@@ -40,6 +50,11 @@ public record Import(
             String blobName,
             int rowCount,
             @Nullable String fileName) {}
+
+    /** The fingerprints of the files by name, and whether the dataset may hold such a file already. */
+    public record SourceFiles(SortedMap<String, String> fingerprints, boolean allowsDuplicates) {
+        public static final SourceFiles NONE = new SourceFiles(TreePMap.empty(), false);
+    }
 
     /** The life cycle of an import. */
     public enum State {

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Build ids grow with submission time, so an interval of them states which builds read the file. A build therefore
  * pins its input without listing it.
  *
+ * @param fingerprint identifies the contents, so that a repeated import can be recognized
  * @param firstBuildId the lowest id of a build that reads the file
  * @param endBuildId the lowest id of a build that no longer reads it, or null until the file is removed
  */
 public record InputFile(
         long id,
         String name,
+        @Nullable String fingerprint,
         List<Chunk> chunks,
         long firstBuildId,
         @Nullable Long endBuildId) {
@@ -35,6 +37,7 @@ public record InputFile(
 
     /** Returns the public view of this file. */
     public ImportedFile toStatus() {
-        return new ImportedFile(id, name, chunks.getFirst().firstId(), countRows(), hasLabels(), endBuildId != null);
+        return new ImportedFile(
+                id, name, chunks.getFirst().firstId(), countRows(), hasLabels(), endBuildId != null, fingerprint);
     }
 }

@@ -54,7 +54,7 @@ public final class ChunkWriter {
         node.rpc().registerHandler(GENERATE, request -> storeChunk(request.target(), () -> generateRows(request)));
     }
 
-    private DatasetCommands.StoredChunk storeChunk(Target target, Supplier<float[]> rows) {
+    DatasetCommands.StoredChunk storeChunk(Target target, Supplier<float[]> rows) {
         Import openImport = DatasetCommands.requireOpenImport(
                 node.catalogClient().awaitRevision(target.revision()), target.importId());
         Blob blob = Tasks.runWithPermit(memoryPermits, () -> {

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -16,6 +18,7 @@ import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.Import;
@@ -38,6 +41,10 @@ public final class ImportService {
     private static final int CHUNKS_PER_WORKER = 8;
     private static final int MIN_CHUNK_SIZE_DIVISOR = 32;
     private static final int MAX_CHUNK_COUNT = 1 << 20;
+    /** So many labels of the maximum size fit one request. */
+    private static final int MAX_LABELLED_ROW_COUNT = 32_000;
+
+    private static final int MAX_FINGERPRINT_LENGTH = 128;
     private static final int CHUNKS_PER_COMMAND = 256;
     private static final int UPLOAD_TARGET_COUNT = 4;
     private static final HedgePolicy UPLOAD_HEDGE = new HedgePolicy(Duration.ofSeconds(20), 1, Duration.ofSeconds(20));
@@ -50,17 +57,21 @@ public final class ImportService {
         this.catalogClient = node.catalogClient();
     }
 
-    /** Opens an import. */
+    /** Opens an import, or describes the one that {@code key} has opened. */
     public ImportSession beginImport(String dataset, ImportRequest request, String key) {
         String parameters = "an import of dimension " + request.dimension();
-        Import opened = openImport(dataset, request.dimension(), request.expectedRowCount(), key, parameters);
-        return new ImportSession(opened.id(), opened.maxChunkRowCount());
+        Import opened = openImport(dataset, request, key, parameters);
+        return new ImportSession(
+                opened.id(),
+                opened.maxChunkRowCount(),
+                opened.state() == Import.State.OPEN,
+                List.copyOf(opened.chunks().keySet()));
     }
 
     /** Validates {@code rows}, stores them on all replicas and records the chunk. */
     public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
         if (fileName != null) {
-            Arguments.checkRange("the length of the file name", fileName.length(), 1, ImportedFile.MAX_NAME_LENGTH);
+            checkFileName(fileName);
         }
         Catalog catalog = lookUpImport(importId);
         Import openImport = DatasetCommands.requireOpenImport(catalog, importId);
@@ -113,6 +124,26 @@ public final class ImportService {
                 new DatasetCommands.AddChunks(importId, scatter.collectReplies(List.of(chunkIndex))));
     }
 
+    /** Has the workers read the files of {@code request} and store the chunks that the import lacks. */
+    public void loadFiles(long importId, LoadRequest request) {
+        Catalog catalog = lookUpImport(importId);
+        Import openImport = DatasetCommands.requireOpenImport(catalog, importId);
+        Arguments.checkRange(
+                "the file count",
+                Arguments.checkPresent("files", request.files()).size(),
+                1,
+                ImportRequest.MAX_FILE_COUNT);
+        long chunkCount = 0;
+        for (LoadRequest.SourceFile file : request.files()) {
+            checkFileName(Arguments.checkPresent("each of files", file).name());
+            Arguments.checkPresent("location", file.location());
+            Arguments.checkRange(
+                    "row_count", file.rowCount(), 0, (MAX_CHUNK_COUNT - chunkCount) * openImport.maxChunkRowCount());
+            chunkCount += Math.ceilDiv(file.rowCount(), openImport.maxChunkRowCount());
+        }
+        FileLoader.dispatchTasks(node, catalog.revision(), openImport, request);
+    }
+
     /** Commits an import and returns its dataset. */
     public DatasetStatus commitImport(long importId, int chunkCount) {
         catalogClient.submitCommand(new DatasetCommands.CommitImport(importId, chunkCount));
@@ -123,7 +154,7 @@ public final class ImportService {
     /** Generates and commits rows. A repetition with the same {@code key} resumes with the chunks that are missing. */
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, String key) {
         ChunkWriter.SyntheticRows rows = validateGeneration(request);
-        Import opened = openImport(dataset, rows.dimension(), rows.rowCount(), key, rows.toString());
+        Import opened = openImport(dataset, new ImportRequest(rows.dimension(), rows.rowCount()), key, rows.toString());
         int chunkRowCount = opened.maxChunkRowCount();
         int chunkCount = (int) Math.ceilDiv(rows.rowCount(), chunkRowCount);
         if (opened.state() == Import.State.OPEN) {
@@ -174,11 +205,16 @@ public final class ImportService {
         recordChunks.run();
     }
 
-    private Import openImport(String dataset, int dimension, long expectedRowCount, String key, String parameters) {
+    private Import openImport(String dataset, ImportRequest request, String key, String parameters) {
+        int dimension = request.dimension();
+        long expectedRowCount = request.expectedRowCount();
         Arguments.checkRange("dimension", dimension, 1, RowBlock.MAX_DIMENSION);
         // A chunk must still fit one message when the shuffle adds an id and a label to each row.
         int maxRowCount =
                 Math.max(1, node.settings().maxChunkBytes() / (dimension * Float.BYTES + Long.BYTES + Integer.BYTES));
+        if (Boolean.TRUE.equals(request.labelled())) {
+            maxRowCount = Math.min(maxRowCount, MAX_LABELLED_ROW_COUNT);
+        }
         Arguments.checkRange("the row count", expectedRowCount, 0, (long) maxRowCount * MAX_CHUNK_COUNT);
         long workerCount = Math.max(
                 node.settings().initialWorkerCount(),
@@ -188,9 +224,31 @@ public final class ImportService {
                 Math.ceilDiv(expectedRowCount, workerCount * roundCount),
                 Math.ceilDiv(maxRowCount, MIN_CHUNK_SIZE_DIVISOR),
                 maxRowCount);
-        long importId = catalogClient.submitCommand(
-                new DatasetCommands.BeginImport(key, parameters, dataset, dimension, chunkRowCount));
+        long importId = catalogClient.submitCommand(new DatasetCommands.BeginImport(
+                key, parameters, dataset, dimension, chunkRowCount, validateFiles(request)));
         return catalogClient.getCatalog().requireImport(importId);
+    }
+
+    private static Import.SourceFiles validateFiles(ImportRequest request) {
+        Map<String, String> fingerprints = Objects.requireNonNullElse(request.fingerprints(), Map.of());
+        Arguments.checkRange("the number of fingerprints", fingerprints.size(), 0, ImportRequest.MAX_FILE_COUNT);
+        fingerprints.forEach((name, fingerprint) -> {
+            checkFileName(name);
+            Arguments.checkRange(
+                    "the length of a fingerprint",
+                    Arguments.checkPresent("each fingerprint", fingerprint).length(),
+                    1,
+                    MAX_FINGERPRINT_LENGTH);
+        });
+        return new Import.SourceFiles(new TreeMap<>(fingerprints), Boolean.TRUE.equals(request.allowDuplicates()));
+    }
+
+    private static void checkFileName(String name) {
+        Arguments.checkRange(
+                "the length of the file name",
+                Arguments.checkPresent("name", name).length(),
+                1,
+                ImportedFile.MAX_NAME_LENGTH);
     }
 
     private static ChunkWriter.SyntheticRows validateGeneration(GenerateRequest request) {

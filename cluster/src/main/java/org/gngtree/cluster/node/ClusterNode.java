@@ -9,6 +9,7 @@ import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.ChunkWriter;
+import org.gngtree.cluster.ingest.FileLoader;
 import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
@@ -63,8 +64,11 @@ public final class ClusterNode {
         buildServices =
                 new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator);
-        new ChunkWriter(node, store, replicator).registerHandlers();
-        new LabelStore(node, store, replicator).registerHandlers();
+        ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
+        chunkWriter.registerHandlers();
+        LabelStore labelStore = new LabelStore(node, store, replicator);
+        labelStore.registerHandlers();
+        new FileLoader(node, runtime.importSources(), chunkWriter, labelStore).registerHandlers();
         new SearchService(node, store, shards).registerHandlers();
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(

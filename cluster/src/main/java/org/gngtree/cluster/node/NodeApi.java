@@ -16,6 +16,7 @@ import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -99,6 +100,11 @@ final class NodeApi implements ClusterApi {
     @Override
     public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
         imports.uploadLabels(importId, chunkIndex, labels);
+    }
+
+    @Override
+    public void loadFiles(long importId, LoadRequest request) {
+        imports.loadFiles(importId, request);
     }
 
     @Override

@@ -28,7 +28,7 @@ final class CatalogFixture {
     }
 
     long beginImport() {
-        return applyCommand(new DatasetCommands.BeginImport(createKey(), "", "d", 4, 100));
+        return applyCommand(new DatasetCommands.BeginImport(createKey(), "", "d", 4, 100, Import.SourceFiles.NONE));
     }
 
     void addBlob(long importId, int chunkIndex, String blobName, @Nullable String fileName) {

@@ -40,7 +40,7 @@ class CatalogTest {
 
     @Test
     void refusesToCommitAnImportWithAMissingChunk() {
-        long importId = applyCommand(new DatasetCommands.BeginImport("gap", "", "d", 4, 100));
+        long importId = applyCommand(new DatasetCommands.BeginImport("gap", "", "d", 4, 100, Import.SourceFiles.NONE));
         applyCommand(new DatasetCommands.AddChunks(importId, List.of(createChunk(importId, 1, 8))));
 
         assertThatThrownBy(() -> applyCommand(new DatasetCommands.CommitImport(importId, 1)))
@@ -140,7 +140,7 @@ class CatalogTest {
     }
 
     private void importChunks(String key, int... rowCounts) {
-        long importId = applyCommand(new DatasetCommands.BeginImport(key, "", "d", 4, 100));
+        long importId = applyCommand(new DatasetCommands.BeginImport(key, "", "d", 4, 100, Import.SourceFiles.NONE));
         for (int index = rowCounts.length - 1; index >= 0; index--) {
             applyCommand(
                     new DatasetCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));

@@ -29,9 +29,9 @@ class InputFilesTest {
 
         assertThat(getInput().files().stream().map(InputFile::toStatus))
                 .containsExactly(
-                        new ImportedFile(1, "a", 0, 20, true, false),
-                        new ImportedFile(2, "b", 20, 10, true, false),
-                        new ImportedFile(4, "c", 40, 10, false, false));
+                        new ImportedFile(1, "a", 0, 20, true, false, null),
+                        new ImportedFile(2, "b", 20, 10, true, false, null),
+                        new ImportedFile(4, "c", 40, 10, false, false, null));
         assertThat(LongStream.of(0, 9, 10, 29, 40, 49)
                         .map(id -> getInput().findChunk(id).firstId()))
                 .containsExactly(0L, 0L, 10L, 20L, 40L, 40L);

@@ -9,6 +9,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
@@ -35,7 +36,7 @@ final class ApiRoutes {
                         "POST /v1/datasets/{name}/imports",
                         request -> api.beginImport(
                                 request.getString("name"),
-                                request.readJson(ImportRequest.class),
+                                request.readJson(ImportRequest.class, ImportRequest.MAX_JSON_BYTES),
                                 request.getIdempotencyKey())),
                 Route.createEmpty(
                                 "PUT /v1/imports/{id}/chunks/{index}?file",
@@ -53,6 +54,11 @@ final class ApiRoutes {
                                         request.readJson(ChunkLabels.class, ImportSession.MAX_CHUNK_BYTES)
                                                 .labels()))
                         .withLoadClass(Route.LoadClass.UPLOAD),
+                Route.createEmpty(
+                        "POST /v1/imports/{id}/load",
+                        request -> api.loadFiles(
+                                request.getLong("id"),
+                                request.readJson(LoadRequest.class, ImportRequest.MAX_JSON_BYTES))),
                 Route.createJson(
                         "POST /v1/imports/{id}/commit?chunk_count",
                         request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),

@@ -49,8 +49,8 @@ public final class InputHistory {
         List<ImportedFile> files = new ArrayList<>(getFiles());
         long firstId = labels.size();
         for (Map.Entry<String, Integer> file : fileRowCounts.entrySet()) {
-            files.add(
-                    new ImportedFile(++lastFileId, file.getKey(), firstId, file.getValue(), rowLabels != null, false));
+            files.add(new ImportedFile(
+                    ++lastFileId, file.getKey(), firstId, file.getValue(), rowLabels != null, false, null));
             firstId += file.getValue();
         }
         int offset = values.length;
@@ -75,7 +75,8 @@ public final class InputHistory {
                         file.firstId(),
                         file.rowCount(),
                         file.labelled(),
-                        false))
+                        false,
+                        null))
                 .toList();
         trace.require(
                 actual.equals(getFiles()),

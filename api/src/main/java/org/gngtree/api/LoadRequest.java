@@ -1,0 +1,44 @@
+package org.gngtree.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files for the workers to read into an import. Each file is cut into chunks of the import's maximum row count, and
+ * the chunks are numbered from 0 across the files. The column fields are those of {@code gngtree dataset import}.
+ */
+public record LoadRequest(
+        @JsonProperty(required = true) List<SourceFile> files,
+        @Nullable List<String> vectorColumns,
+        @Nullable List<String> ignoredColumns,
+        @Nullable String labelColumn,
+        @Nullable Boolean header,
+        @Nullable Boolean decimalComma,
+        @Nullable S3Settings s3) {
+    /**
+     * A file as the client has inspected it.
+     *
+     * @param name the name that the dataset records
+     * @param location an absolute path or an {@code s3://} URL
+     * @param revision if present, a worker that sees another size, modification time or entity tag refuses the file
+     */
+    public record SourceFile(
+            @JsonProperty(required = true) String name,
+            @JsonProperty(required = true) String location,
+            @Nullable String revision,
+            @JsonProperty(required = true) long rowCount) {}
+
+    /** Held in memory while the request runs, and never stored. */
+    public record S3Settings(
+            @JsonProperty(required = true) String endpoint,
+            @JsonProperty(required = true) String region,
+            @JsonProperty(required = true) String accessKeyId,
+            @JsonProperty(required = true) String secretAccessKey) {
+        /** Omits the credentials. */
+        @Override
+        public String toString() {
+            return endpoint + " (" + region + ")";
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package org.gngtree.cli.ingest;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.FloatBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.LoadRequest;
+import org.gngtree.cli.console.Console;
+import org.gngtree.cli.console.ProgressBar;
+import org.gngtree.client.ChunkUploader;
+import org.gngtree.client.GngTreeClient;
+import org.gngtree.formats.FileChunks;
+import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.S3Access;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the chunks that an open import lacks. Both ways cut the files alike, so one can resume the other. */
+final class ChunkTransfer {
+    /** An import shorter than this shows no progress. */
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+    private final GngTreeClient client;
+    private final Console console;
+    private final ImportSession session;
+    private final List<VectorFile> files;
+    private final List<String> names;
+    private final List<FileChunks> plan;
+
+    ChunkTransfer(
+            GngTreeClient client, Console console, ImportSession session, List<VectorFile> files, List<String> names) {
+        this.client = client;
+        this.console = console;
+        this.session = session;
+        this.files = files;
+        this.names = names;
+        plan = FileChunks.planChunks(files.stream().map(VectorFile::rowCount).toList(), session.maxChunkRowCount());
+    }
+
+    int getChunkCount() {
+        return plan.getLast().getEndIndex();
+    }
+
+    /** Reads the files in this process. */
+    void uploadChunks() throws IOException {
+        Set<Integer> storedIndexes = Set.copyOf(session.storedChunkIndexes());
+        long startNanos = System.nanoTime();
+        try (ChunkUploader uploader = new ChunkUploader(client, session.id());
+                ProgressBar progressBar = console.startProgressBar("import")) {
+            for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+                FileChunks chunks = plan.get(fileIndex);
+                try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor()) {
+                    for (int index : chunks.listMissingIndexes(storedIndexes)) {
+                        FileChunks.Chunk chunk = chunks.readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES);
+                        uploader.startUpload(
+                                index, names.get(fileIndex), FloatBuffer.wrap(chunk.values()), chunk.labels());
+                        if (System.nanoTime() - startNanos > PROGRESS_INTERVAL.toNanos()) {
+                            reportProgress(progressBar, index);
+                        }
+                    }
+                }
+            }
+            uploader.finishUploads();
+        }
+    }
+
+    /** Has the workers read the files. {@code readSession} returns the current state of the import. */
+    void loadOnWorkers(ReadOptions options, @Nullable S3Access s3Access, Supplier<ImportSession> readSession)
+            throws IOException {
+        LoadRequest request = createLoadRequest(options, s3Access);
+        CompletableFuture<Void> load =
+                CompletableFuture.runAsync(() -> client.loadFiles(session.id(), request), Thread::startVirtualThread);
+        try (ProgressBar progressBar = console.startProgressBar("import")) {
+            while (!awaitLoad(load)) {
+                reportProgress(
+                        progressBar, readSession.get().storedChunkIndexes().size());
+            }
+        }
+    }
+
+    private LoadRequest createLoadRequest(ReadOptions options, @Nullable S3Access s3Access) {
+        List<LoadRequest.SourceFile> sources = new ArrayList<>();
+        for (int index = 0; index < files.size(); index++) {
+            InputFile input = files.get(index).input();
+            sources.add(new LoadRequest.SourceFile(
+                    names.get(index),
+                    input.getAbsoluteLocation(),
+                    input.getRevision(),
+                    files.get(index).rowCount()));
+        }
+        return new LoadRequest(
+                sources,
+                options.vectorColumns(),
+                options.ignoredColumns(),
+                options.labelColumn(),
+                options.hasHeader(),
+                options.hasDecimalComma(),
+                s3Access == null
+                        ? null
+                        : new LoadRequest.S3Settings(
+                                s3Access.endpoint().toString(),
+                                s3Access.region(),
+                                s3Access.accessKeyId(),
+                                s3Access.secretAccessKey()));
+    }
+
+    private static boolean awaitLoad(CompletableFuture<Void> load) throws IOException {
+        try {
+            load.get(PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            return true;
+        } catch (TimeoutException exception) {
+            return false;
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof ApiException failure ? failure : new IllegalStateException(exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the import was interrupted");
+        }
+    }
+
+    private void reportProgress(ProgressBar progressBar, int finishedCount) {
+        progressBar.updateProgress((double) finishedCount / getChunkCount(), getChunkCount() + " chunks");
+    }
+}

@@ -1,0 +1,96 @@
+package org.gngtree.client;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Uploads the chunks of an open import, up to four at a time, each through another endpoint if there are several.
+ * Closing it cancels the uploads and leaves the import open. Not thread-safe.
+ */
+public final class ChunkUploader implements AutoCloseable {
+    private static final int PARALLEL_UPLOAD_COUNT = 4;
+
+    private final long importId;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final BlockingQueue<ClusterApi> idleClients = new ArrayBlockingQueue<>(PARALLEL_UPLOAD_COUNT);
+    private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
+
+    public ChunkUploader(GngTreeClient client, long importId) {
+        this.importId = importId;
+        for (int index = 0; index < PARALLEL_UPLOAD_COUNT; index++) {
+            idleClients.add(client.withFirstEndpoint(index));
+        }
+    }
+
+    /**
+     * Copies {@code values} and starts their upload, after waiting for a free connection. The labels, unless empty, are
+     * stored first, so a chunk that the import lists as stored has them.
+     *
+     * @throws ApiException if an earlier upload failed
+     */
+    public void startUpload(int chunkIndex, @Nullable String fileName, FloatBuffer values, List<String> labels) {
+        ClusterApi client = takeClient();
+        byte[] rows = new byte[values.remaining() * Float.BYTES];
+        ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(values);
+        executor.execute(() -> {
+            try {
+                if (!labels.isEmpty()) {
+                    client.uploadLabels(importId, chunkIndex, labels);
+                }
+                client.uploadChunk(importId, chunkIndex, fileName, rows);
+            } catch (RuntimeException exception) {
+                recordFailure(exception);
+            } finally {
+                idleClients.add(client);
+            }
+        });
+    }
+
+    /** Waits for all uploads and throws the first failure. No upload can start afterwards. */
+    public void finishUploads() {
+        executor.close();
+        throwFirstFailure();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        executor.close();
+    }
+
+    void recordFailure(RuntimeException failure) {
+        firstFailure.compareAndSet(null, failure);
+    }
+
+    void throwFirstFailure() {
+        RuntimeException failure = firstFailure.get();
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private ClusterApi takeClient() {
+        try {
+            throwFirstFailure();
+            ClusterApi client = idleClients.take();
+            throwFirstFailure();
+            return client;
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            ApiException failure = new ApiException(ErrorCode.UNAVAILABLE, "the import was interrupted", exception);
+            recordFailure(failure);
+            throw failure;
+        }
+    }
+}

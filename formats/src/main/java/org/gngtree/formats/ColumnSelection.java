@@ -1,0 +1,98 @@
+package org.gngtree.formats;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The indexes of the columns that hold the vector and the label.
+ *
+ * @param labelIndex -1 if there is no label column
+ */
+record ColumnSelection(int[] vectorIndexes, int labelIndex) {
+    static final String ADVICE = "select columns with --vector-column, --label-column or --ignore-column";
+
+    /** The columns that pandas and R write for their row index. */
+    private static final Pattern INDEX_NAME = Pattern.compile("|Unnamed: 0|__index_level_\\d+__");
+
+    private static final Pattern IDENTIFIER_NAME =
+            Pattern.compile("(?i)(.*[_ .-])?id|idx|index|key|name|label|class|target|row|no\\.?|nr\\.?|#");
+    private static final int MAX_LISTED_NAME_COUNT = 12;
+
+    /**
+     * Resolves {@code options}. By default the vector is the only list column or, without one, all remaining columns.
+     *
+     * @param isList tells whether the column at an index holds a list of numbers
+     */
+    static ColumnSelection selectColumns(String location, List<String> names, IntPredicate isList, ReadOptions options)
+            throws InvalidVectorFileException {
+        String labelColumn = options.labelColumn();
+        int labelIndex = labelColumn == null ? -1 : findColumn(location, names, labelColumn);
+        if (!options.vectorColumns().isEmpty()) {
+            int[] indexes = new int[options.vectorColumns().size()];
+            for (int position = 0; position < indexes.length; position++) {
+                indexes[position] =
+                        findColumn(location, names, options.vectorColumns().get(position));
+            }
+            return new ColumnSelection(indexes, labelIndex);
+        }
+        BitSet remaining = new BitSet();
+        for (int index = 0; index < names.size(); index++) {
+            remaining.set(
+                    index,
+                    index != labelIndex && !INDEX_NAME.matcher(names.get(index)).matches());
+        }
+        for (String name : options.ignoredColumns()) {
+            remaining.clear(findColumn(location, names, name));
+        }
+        int[] listIndexes = remaining.stream().filter(isList).toArray();
+        if (listIndexes.length > 1) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "the columns '" + names.get(listIndexes[0]) + "' and '" + names.get(listIndexes[1])
+                            + "' both hold lists; select one with --vector-column");
+        }
+        if (listIndexes.length == 1) {
+            return new ColumnSelection(listIndexes, labelIndex);
+        }
+        int[] indexes = remaining.stream().toArray();
+        for (int index : indexes) {
+            if (IDENTIFIER_NAME.matcher(names.get(index)).matches()) {
+                throw new InvalidVectorFileException(
+                        location,
+                        "the name of column '" + names.get(index) + "' suggests an identifier, not a coordinate; "
+                                + ADVICE);
+            }
+        }
+        return new ColumnSelection(indexes, labelIndex);
+    }
+
+    /** Returns the index of {@code name}, preferring the exact letter case, or -1. */
+    static int indexOfName(List<String> names, String name) {
+        int exactIndex = names.indexOf(name);
+        return exactIndex >= 0
+                ? exactIndex
+                : IntStream.range(0, names.size())
+                        .filter(index -> names.get(index).strip().equalsIgnoreCase(name.strip()))
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    static int findColumn(String location, List<String> names, String name) throws InvalidVectorFileException {
+        int index = indexOfName(names, name);
+        if (index < 0) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "has no column '" + name + "'; its columns are "
+                            + names.stream().limit(MAX_LISTED_NAME_COUNT).collect(Collectors.joining(", "))
+                            + (names.size() > MAX_LISTED_NAME_COUNT ? ", ..." : ""));
+        }
+        if (names.lastIndexOf(names.get(index)) != index) {
+            throw new InvalidVectorFileException(location, "has several columns named '" + name + "'");
+        }
+        return index;
+    }
+}

@@ -1,0 +1,47 @@
+package org.gngtree.formats;
+
+import java.util.regex.Pattern;
+import tools.jackson.core.io.NumberInput;
+
+/** Parses the numbers of text formats. */
+final class DecimalNumbers {
+    private static final Pattern NUMBER = Pattern.compile("[-+\u2212]?(\\d[\\d.,]*|[.,]\\d+)([eE][-+\u2212]?\\d+)?");
+    private static final Pattern MISSING_VALUE =
+            Pattern.compile("(?i)[-+]?(nan|inf|infinity)|na|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
+    private static final Pattern LIST = Pattern.compile("(?s)\\[\\s*[-+.\\d].*]");
+
+    private DecimalNumbers() {}
+
+    /** Returns whether {@code text} is a number in any notation, a list of numbers, or the marker of a missing one. */
+    static boolean isValue(String text) {
+        return isNumber(text)
+                || LIST.matcher(text).matches()
+                || MISSING_VALUE.matcher(text).matches();
+    }
+
+    static boolean isNumber(String text) {
+        return NUMBER.matcher(text).matches();
+    }
+
+    /** Returns the value of a plain or scientific decimal number, or NaN for any other text. */
+    static double parseNumber(String text, char decimalMark) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if ((character < '0' || character > '9')
+                    && character != decimalMark
+                    && "-+eE\u2212".indexOf(character) < 0) {
+                return Double.NaN;
+            }
+        }
+        try {
+            return NumberInput.parseDouble(text.replace(',', '.').replace('\u2212', '-'), /* useFastParser= */ true);
+        } catch (NumberFormatException exception) {
+            return Double.NaN;
+        }
+    }
+
+    /** Returns {@code text} in quotes for an error message, abbreviated if it is long. */
+    static String quoteText(String text) {
+        return "'" + (text.length() > 40 ? text.substring(0, 40) + "..." : text) + "'";
+    }
+}

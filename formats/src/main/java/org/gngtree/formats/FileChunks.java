@@ -1,0 +1,55 @@
+package org.gngtree.formats;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** One file of an import, cut into chunks of {@code chunkRowCount} rows. Only its last chunk can be shorter. */
+public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
+    /** The rows of a chunk, and their labels or an empty list. */
+    public record Chunk(float[] values, List<String> labels) {}
+
+    /** Numbers the chunks of files with {@code rowCounts} consecutively from 0. */
+    public static List<FileChunks> planChunks(List<Long> rowCounts, int chunkRowCount) {
+        List<FileChunks> plan = new ArrayList<>();
+        for (long rowCount : rowCounts) {
+            plan.add(new FileChunks(plan.isEmpty() ? 0 : plan.getLast().getEndIndex(), rowCount, chunkRowCount));
+        }
+        return plan;
+    }
+
+    /** Returns the index that follows the file's last chunk. */
+    public int getEndIndex() {
+        return Math.toIntExact(firstIndex + Math.ceilDiv(rowCount, chunkRowCount));
+    }
+
+    /** Returns the file's chunk indexes in ascending order, except {@code storedIndexes}. */
+    public List<Integer> listMissingIndexes(Set<Integer> storedIndexes) {
+        return IntStream.range(firstIndex, getEndIndex())
+                .filter(index -> !storedIndexes.contains(index))
+                .boxed()
+                .toList();
+    }
+
+    /** Reads chunk {@code index}, which must follow the chunks that {@code cursor} has read. */
+    public Chunk readChunk(VectorFile.RowCursor cursor, int index, int maxLabelBytes) throws IOException {
+        long firstRow = (long) (index - firstIndex) * chunkRowCount;
+        int count = (int) Math.min(chunkRowCount, rowCount - firstRow);
+        float[] values = new float[count * cursor.getFile().dimension()];
+        List<String> labels = cursor.readRows(firstRow, count, values, 0);
+        cursor.checkUnchanged();
+        for (int row = 0; row < labels.size(); row++) {
+            int labelBytes = labels.get(row).getBytes(StandardCharsets.UTF_8).length;
+            if (labelBytes > maxLabelBytes) {
+                throw new InvalidVectorFileException(
+                        cursor.getFile().input().getLocation(),
+                        firstRow + row,
+                        "has a label of " + labelBytes + " bytes; the limit is " + maxLabelBytes);
+            }
+        }
+        return new Chunk(values, labels);
+    }
+}

@@ -1,0 +1,60 @@
+package org.gngtree.formats;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
+import java.util.concurrent.locks.ReentrantLock;
+import org.gngtree.formats.storage.InputFile;
+
+/** Serves Hardwood's range reads. A range can be a whole column chunk, so a local one is mapped, not copied. */
+final class ParquetInput implements dev.hardwood.InputFile {
+    private final String location;
+    private final SeekableByteChannel channel;
+    private final ReentrantLock lock = new ReentrantLock();
+
+    ParquetInput(InputFile input) throws IOException {
+        location = input.getLocation();
+        channel = input.openChannel();
+    }
+
+    @Override
+    public void open() {}
+
+    @Override
+    public ByteBuffer readRange(long position, int byteCount) throws IOException {
+        if (position < 0 || byteCount < 0 || position + byteCount > channel.size()) {
+            throw new EOFException("the range of " + byteCount + " bytes at " + position + " is outside the file");
+        }
+        if (channel instanceof FileChannel file) {
+            return file.map(FileChannel.MapMode.READ_ONLY, position, byteCount);
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+        lock.lock();
+        try {
+            channel.position(position);
+            while (buffer.hasRemaining()) {
+                channel.read(buffer);
+            }
+        } finally {
+            lock.unlock();
+        }
+        return buffer.flip();
+    }
+
+    @Override
+    public long length() throws IOException {
+        return channel.size();
+    }
+
+    @Override
+    public String name() {
+        return location;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

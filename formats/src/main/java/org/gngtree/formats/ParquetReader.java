@@ -1,0 +1,143 @@
+package org.gngtree.formats;
+
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.formats.storage.InputFile;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a Parquet file whose vector is a list column or a set of numeric columns. */
+final class ParquetReader extends RecordReader {
+    private static final int DECODER_THREAD_COUNT = 2;
+    private static final int BATCH_RECORD_COUNT = 512;
+
+    private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
+    private final ParquetInput input;
+    private final ReadOptions options;
+    private final List<ParquetColumn> vectorColumns = new ArrayList<>();
+    private @Nullable ParquetColumn labelColumn;
+    private @Nullable ParquetFileReader file;
+
+    private ParquetReader(ParquetInput input, ReadOptions options) {
+        super(input.name());
+        this.input = input;
+        this.options = options;
+    }
+
+    static RowReader open(InputFile input, ReadOptions options) throws IOException {
+        return new ParquetReader(new ParquetInput(input), options).readFirstRow();
+    }
+
+    @Override
+    public long countRows() throws IOException {
+        return getFile().getFileMetaData().numRows();
+    }
+
+    @Override
+    boolean decodeRecord() throws IOException {
+        if (!skipRecord()) {
+            return false;
+        }
+        for (ParquetColumn column : vectorColumns) {
+            if (!column.readNumbers(this::addValue)) {
+                throw createRowError(
+                        "has null or NaN in column '" + column.getName() + "'; every value must be a finite number");
+            }
+        }
+        if (labelColumn != null) {
+            String label = labelColumn.readLabel();
+            if (label == null) {
+                throw createRowError("has null in the label column '" + labelColumn.getName() + "'");
+            }
+            setLabel(label);
+        }
+        return true;
+    }
+
+    @Override
+    boolean skipRecord() throws IOException {
+        try {
+            if (file == null) {
+                openColumns(getFile());
+            }
+            boolean hasRecord = labelColumn == null || labelColumn.advanceRecord();
+            for (ParquetColumn column : vectorColumns) {
+                hasRecord &= column.advanceRecord();
+            }
+            return hasRecord;
+        } catch (RuntimeException exception) {
+            throw createRowError("cannot be read: its row group is damaged or unsupported: " + exception.getMessage());
+        }
+    }
+
+    @Override
+    long getLineNumber() {
+        return 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (context;
+                input) {
+            vectorColumns.forEach(ParquetColumn::close);
+            if (labelColumn != null) {
+                labelColumn.close();
+            }
+            if (file != null) {
+                file.close();
+            }
+        }
+    }
+
+    private ParquetFileReader getFile() throws InvalidVectorFileException {
+        if (file == null) {
+            try {
+                file = ParquetFileReader.open(input, context);
+            } catch (IOException | RuntimeException exception) {
+                throw createRowError(
+                        "cannot be read: the file is truncated or is not Parquet: " + exception.getMessage());
+            }
+        }
+        return file;
+    }
+
+    private void openColumns(ParquetFileReader parquet) throws InvalidVectorFileException {
+        List<ColumnSchema> schemas = parquet.getFileSchema().getColumns();
+        List<String> names = schemas.stream()
+                .map(schema -> schema.fieldPath().toString().replaceFirst("\\.(list\\.\\w+|bag\\.\\w+|array)$", ""))
+                .toList();
+        ColumnSelection selection = ColumnSelection.selectColumns(
+                location,
+                names,
+                index -> schemas.get(index).maxRepetitionLevel() == 1 && ParquetColumn.isNumeric(schemas.get(index)),
+                options);
+        for (int index : selection.vectorIndexes()) {
+            if (schemas.get(index).maxRepetitionLevel() > 1 || !ParquetColumn.isNumeric(schemas.get(index))) {
+                throw new InvalidVectorFileException(
+                        location,
+                        "column '" + names.get(index) + "' must hold floats, integers or lists of them; "
+                                + ColumnSelection.ADVICE);
+            }
+            vectorColumns.add(openColumn(parquet, index));
+        }
+        if (vectorColumns.isEmpty()) {
+            RowReader.checkDimension(location, 0);
+        }
+        int labelIndex = selection.labelIndex();
+        if (labelIndex >= 0) {
+            if (!ParquetColumn.isLabel(schemas.get(labelIndex))) {
+                throw new InvalidVectorFileException(
+                        location, "the label column '" + names.get(labelIndex) + "' must hold strings or integers");
+            }
+            labelColumn = openColumn(parquet, labelIndex);
+        }
+    }
+
+    private static ParquetColumn openColumn(ParquetFileReader parquet, int index) {
+        return new ParquetColumn(
+                parquet.buildColumnReader(index).batchSize(BATCH_RECORD_COUNT).build());
+    }
+}

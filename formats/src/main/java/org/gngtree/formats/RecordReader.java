@@ -1,0 +1,108 @@
+package org.gngtree.formats;
+
+import java.io.IOException;
+import java.util.List;
+import org.gngtree.core.data.RowBlock;
+import org.jspecify.annotations.Nullable;
+
+/** The common part of the formats that are decoded one record at a time, and whose first row sets the dimension. */
+abstract class RecordReader implements RowReader {
+    final String location;
+
+    private final float[] values = new float[RowBlock.MAX_DIMENSION];
+    private @Nullable String label;
+    private int valueCount;
+    private int dimension;
+    private long rowNumber;
+    private boolean hasDecodedRow;
+
+    RecordReader(String location) {
+        this.location = location;
+    }
+
+    /** Decodes the next record through {@link #addValue} and {@link #setLabel}, or returns false at the end. */
+    abstract boolean decodeRecord() throws IOException;
+
+    /** Passes over the next record, or returns false at the end. */
+    abstract boolean skipRecord() throws IOException;
+
+    /** Returns the line of the current record, counted from 1, or 0 if the format has no lines. */
+    abstract long getLineNumber();
+
+    /** Decodes row 0, which determines the dimension. Closes this reader on failure. */
+    final RowReader readFirstRow() throws IOException {
+        try {
+            if (!decodeRecord()) {
+                throw new InvalidVectorFileException(location, "has no rows");
+            }
+            dimension = RowReader.checkDimension(location, valueCount);
+            hasDecodedRow = true;
+            return this;
+        } catch (IOException | RuntimeException exception) {
+            close();
+            throw exception;
+        }
+    }
+
+    final void addValue(double value) {
+        if (valueCount < values.length) {
+            values[valueCount] = (float) value;
+        }
+        valueCount++;
+    }
+
+    final void setLabel(String newLabel) {
+        label = newLabel;
+    }
+
+    final long getRowNumber() {
+        return rowNumber;
+    }
+
+    final InvalidVectorFileException createRowError(String problem) {
+        long lineNumber = getLineNumber();
+        return new InvalidVectorFileException(
+                location, rowNumber, (lineNumber > 0 ? "(line " + lineNumber + ") " : "") + problem);
+    }
+
+    @Override
+    public final int getDimension() {
+        return dimension;
+    }
+
+    @Override
+    public long countRows() throws IOException {
+        skipRows(Long.MAX_VALUE);
+        return rowNumber;
+    }
+
+    @Override
+    public final void skipRows(long rowCount) throws IOException {
+        for (long index = 0; index < rowCount && (hasDecodedRow || skipRecord()); index++) {
+            finishRow();
+        }
+    }
+
+    @Override
+    public final void readRows(int rowCount, float[] destination, int offset, List<String> labels) throws IOException {
+        for (int index = 0; index < rowCount; index++) {
+            if (!hasDecodedRow && !decodeRecord()) {
+                throw createRowError("cannot be read: the file is truncated");
+            }
+            if (valueCount != dimension) {
+                throw createRowError("has dimension " + valueCount + ", but row 0 has dimension " + dimension);
+            }
+            System.arraycopy(values, 0, destination, offset + index * dimension, dimension);
+            if (label != null) {
+                labels.add(label);
+            }
+            finishRow();
+        }
+    }
+
+    private void finishRow() {
+        hasDecodedRow = false;
+        valueCount = 0;
+        rowNumber++;
+    }
+}

@@ -1,0 +1,80 @@
+package org.gngtree.formats;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.formats.storage.InputFile;
+
+/** An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}. */
+public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount) {
+    /** Checks the header and the size of a binary file, or counts the rows of a text file. */
+    public static VectorFile inspectFile(InputFile input, ReadOptions options) throws IOException {
+        try (RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options)) {
+            return new VectorFile(input, options, reader.getDimension(), reader.countRows());
+        }
+    }
+
+    /** Opens the file at row 0. */
+    public RowCursor openCursor() throws IOException {
+        RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options);
+        if (reader.getDimension() != dimension) {
+            reader.close();
+            throw new InvalidVectorFileException(
+                    input.getLocation(),
+                    0,
+                    "has dimension " + reader.getDimension() + ", but " + dimension + " is expected");
+        }
+        return new RowCursor(reader);
+    }
+
+    /** Reads rows in ascending order and checks every value. Not thread-safe. */
+    public final class RowCursor implements Closeable {
+        private final RowReader reader;
+        private long nextRow;
+
+        private RowCursor(RowReader reader) {
+            this.reader = reader;
+        }
+
+        VectorFile getFile() {
+            return VectorFile.this;
+        }
+
+        /**
+         * Stores {@code count} rows from {@code destination[offset]}, and returns their labels, or an empty list if
+         * there is no label column. {@code firstRow} must not precede the end of the previous call's rows.
+         */
+        public List<String> readRows(long firstRow, int count, float[] destination, int offset) throws IOException {
+            List<String> labels = new ArrayList<>();
+            reader.skipRows(firstRow - nextRow);
+            reader.readRows(count, destination, offset, labels);
+            nextRow = firstRow + count;
+            for (int index = 0; index < count * dimension; index++) {
+                float value = destination[offset + index];
+                if (!Float.isFinite(value)) {
+                    throw new InvalidVectorFileException(
+                            input.getLocation(),
+                            firstRow + index / dimension,
+                            "has " + value + " in column " + index % dimension
+                                    + " (both count from 0); every value must be a finite float32");
+                }
+            }
+            if (nextRow == rowCount) {
+                checkUnchanged();
+            }
+            return labels;
+        }
+
+        void checkUnchanged() throws IOException {
+            if (!input.isUnchanged()) {
+                throw new InvalidVectorFileException(input.getLocation(), "was modified while it was being read");
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            reader.close();
+        }
+    }
+}

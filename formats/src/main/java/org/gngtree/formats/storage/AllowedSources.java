@@ -1,0 +1,65 @@
+package org.gngtree.formats.storage;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directories and S3 endpoints that a worker may read on behalf of a client. Without this list, an API token would
+ * give access to the worker's own files and to every host that the worker can reach.
+ */
+public record AllowedSources(List<Path> directories, List<String> s3Endpoints) {
+    public static final String ENVIRONMENT_VARIABLE = "GNGTREE_IMPORT_SOURCES";
+    public static final AllowedSources NONE = new AllowedSources(List.of(), List.of());
+
+    /** Parses a comma-separated list of absolute directories and {@code http[s]://HOST[:PORT]} endpoints. */
+    public static AllowedSources parseList(@Nullable String list) {
+        List<Path> directories = new ArrayList<>();
+        List<String> endpoints = new ArrayList<>();
+        for (String entry : Objects.requireNonNullElse(list, "").strip().split("\\s*,\\s*", -1)) {
+            if (entry.startsWith("/")) {
+                directories.add(Path.of(entry).normalize());
+            } else if (entry.matches("https?://[^/]+/?")) {
+                endpoints.add(entry.replaceFirst("/$", ""));
+            } else if (!entry.isEmpty()) {
+                throw new IllegalArgumentException(
+                        ENVIRONMENT_VARIABLE + " must list absolute directories and S3 endpoints, got '" + entry + "'");
+            }
+        }
+        return new AllowedSources(List.copyOf(directories), List.copyOf(endpoints));
+    }
+
+    /**
+     * Returns the file at the absolute {@code location}.
+     *
+     * @throws AccessDeniedException if the location, or the target of a symbolic link in it, is not allowed
+     */
+    public InputFile describeFile(String location, @Nullable S3Access s3Access) throws IOException {
+        if (InputLocations.isS3Location(location)) {
+            if (s3Access != null && !s3Endpoints.contains(s3Access.endpoint().toString())) {
+                throw createRefusal(s3Access.endpoint().toString());
+            }
+            return InputLocations.createClient(location, s3Access).describeObject(location);
+        }
+        // The lexical check comes first, so that the reply does not reveal which other files exist.
+        Path path = Path.of(location).normalize();
+        if (directories.stream().anyMatch(path::startsWith)) {
+            Path realPath = path.toRealPath();
+            for (Path directory : directories) {
+                if (Files.exists(directory) && realPath.startsWith(directory.toRealPath())) {
+                    return LocalFile.describeFile(path);
+                }
+            }
+        }
+        throw createRefusal(location);
+    }
+
+    private static AccessDeniedException createRefusal(String location) {
+        return new AccessDeniedException(location, null, "is not within the worker's " + ENVIRONMENT_VARIABLE);
+    }
+}

@@ -1,0 +1,27 @@
+package org.gngtree.formats.storage;
+
+import java.net.URI;
+
+/** Everything that is needed to reach S3-compatible storage. Nothing is looked up from the environment. */
+public record S3Access(URI endpoint, String region, String accessKeyId, String secretAccessKey) {
+    public S3Access {
+        boolean isHttp = "http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme());
+        if (!isHttp
+                || endpoint.getHost() == null
+                || endpoint.getUserInfo() != null
+                || endpoint.getQuery() != null
+                || endpoint.getPath().length() > 1) {
+            throw new IllegalArgumentException("the S3 endpoint must have the form http[s]://HOST[:PORT]");
+        }
+        if (region.isBlank() || accessKeyId.isBlank() || secretAccessKey.isBlank()) {
+            throw new IllegalArgumentException("the S3 region, access key id and secret access key must not be empty");
+        }
+        endpoint = URI.create(endpoint.getScheme() + "://" + endpoint.getRawAuthority());
+    }
+
+    /** Omits the credentials. */
+    @Override
+    public String toString() {
+        return endpoint + " (" + region + ")";
+    }
+}

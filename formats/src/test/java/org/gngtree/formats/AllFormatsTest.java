@@ -1,0 +1,180 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.local.LocalBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the promises that hold in every format. A name that starts with "rows" is written by the test. */
+class AllFormatsTest {
+    private static final Set<String> LABELLED_FILES =
+            Set.of("rows.csv", "rows.tsv", "rows.jsonl", "lists.parquet", "contiguous.hdf5", "chunked-gzip.hdf5");
+
+    @TempDir
+    Path directory;
+
+    private final List<float[]> rows = SampleRows.createRows();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rows.fvecs",
+                "rows.bvecs",
+                "rows.npy",
+                "rows.csv",
+                "rows.tsv",
+                "rows.jsonl",
+                "lists.parquet",
+                "fixed-zstd.parquet",
+                "columns-gzip.parquet",
+                "contiguous.hdf5",
+                "chunked-gzip.hdf5"
+            })
+    void sameRowsGiveSameTreeDigest(String name) throws IOException {
+        assertThat(computeDigest(name)).isEqualTo(computeDigest("rows.fbin"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rows.fbin",
+                "rows.bvecs",
+                "rows.csv",
+                "rows.jsonl",
+                "lists.parquet",
+                "contiguous.hdf5",
+                "chunked-gzip.hdf5"
+            })
+    void readsSelectedChunksWithTheirLabels(String name) throws IOException {
+        FileChunks chunks = FileChunks.planChunks(List.of(90L, 0L, 300L), 80).getLast();
+
+        assertThat(chunks.listMissingIndexes(Set.of(0, 2, 4))).containsExactly(3, 5);
+        try (VectorFile.RowCursor cursor = openFile(name).getFiles().getFirst().openCursor()) {
+            assertThat(chunks.readChunk(cursor, 3, 100).values()).hasSize(320).startsWith(rows.get(80));
+            FileChunks.Chunk last = chunks.readChunk(cursor, 5, 100);
+            assertThat(last.values()).startsWith(rows.get(240)).endsWith(rows.getLast());
+            assertThat(last.labels())
+                    .isEqualTo(IntStream.range(240, LABELLED_FILES.contains(name) ? 300 : 240)
+                            .mapToObj(SampleRows::createLabel)
+                            .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rows.fbin",
+                "rows.fvecs",
+                "rows.npy",
+                "rows.csv",
+                "rows.jsonl",
+                "nan.parquet",
+                "null.parquet",
+                "nan.hdf5"
+            })
+    void nanNamesFileAndRow(String name) {
+        rows.get(SampleRows.INVALID_ROW)[2] = Float.NaN;
+
+        assertThatThrownBy(() -> SampleRows.readValues(openFile(name)))
+                .hasMessageContainingAll(name + ": row 123 ", "NaN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows.fvecs", "rows.bvecs", "rows.csv", "rows.jsonl", "short-row.parquet"})
+    void rowOfAnotherDimensionNamesFileAndRow(String name) {
+        rows.set(SampleRows.INVALID_ROW, new float[] {1, 2, 3});
+
+        assertThatThrownBy(() -> SampleRows.readValues(openFile(name)))
+                .hasMessageContainingAll(name + ": row 123 ", "dimension");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows.fbin", "rows.npy", "rows.jsonl", "lists.parquet", "contiguous.hdf5"})
+    void fileOfAnotherDimensionNamesFileAndRow(String name) throws IOException {
+        Path first = SampleRows.writeFile(directory.resolve("first.fbin"), List.of(new float[7]));
+
+        assertThatThrownBy(() -> VectorFiles.open(List.of(first, getFile(name))))
+                .hasMessageContaining(name + ": row 0 has dimension 4");
+    }
+
+    /** Parquet keeps its metadata at the end, so no row of a truncated file can be read. */
+    @ParameterizedTest
+    @CsvSource({
+        "rows.fbin, 299",
+        "rows.fvecs, 299",
+        "rows.bvecs, 299",
+        "rows.npy, 299",
+        "rows.csv, 299",
+        "rows.jsonl, 299",
+        "lists.parquet, 0",
+        "contiguous.hdf5, 299",
+        "chunked-gzip.hdf5, 280"
+    })
+    void truncationNamesFileAndRow(String name, int expectedRow) throws IOException {
+        byte[] bytes = Files.readAllBytes(getFile(name));
+        Path file = Files.write(directory.resolve("cut-" + name), Arrays.copyOf(bytes, bytes.length - 7));
+
+        assertThatThrownBy(() -> SampleRows.readValues(SampleRows.openFile(file, selectOptions(name))))
+                .hasMessageContainingAll("cut-" + name + ": row " + expectedRow + " ", "truncated");
+    }
+
+    @Test
+    void readsIntegerLabelsAndNamedColumnsOfParquet() throws IOException {
+        ReadOptions options = new ReadOptions(List.of("VECTOR", "id"), List.of(), "id", null, null);
+        float[] values = new float[5];
+
+        try (VectorFile.RowCursor cursor = SampleRows.openFile(getFile("lists.parquet"), options)
+                .getFiles()
+                .getFirst()
+                .openCursor()) {
+            assertThat(cursor.readRows(200, 1, values, 0)).containsExactly("200");
+        }
+        assertThat(values).startsWith(rows.get(200)).endsWith(200);
+    }
+
+    @Test
+    void refusesOverlongLabelAndModifiedFile() throws IOException {
+        try (VectorFile.RowCursor cursor =
+                openFile("rows.csv").getFiles().getFirst().openCursor()) {
+            FileChunks chunks = new FileChunks(0, 300, 110);
+            assertThatThrownBy(() -> chunks.readChunk(cursor, 0, 14)).hasMessageContaining("row 100 has a label of 15");
+
+            Files.writeString(directory.resolve("rows.csv"), "x,1,2,3,4\n", StandardOpenOption.APPEND);
+            assertThatThrownBy(() -> chunks.readChunk(cursor, 1, 100)).hasMessageContaining("was modified");
+        }
+    }
+
+    private String computeDigest(String name) throws IOException {
+        return LocalBuilder.build(
+                        openFile(name), new TreeParameters(1, 16), directory.resolve(name + ".index"), 1, 64 << 20)
+                .treeDigest();
+    }
+
+    private VectorFiles openFile(String name) throws IOException {
+        return SampleRows.openFile(getFile(name), selectOptions(name));
+    }
+
+    private Path getFile(String name) throws IOException {
+        return name.startsWith("rows")
+                ? SampleRows.writeFile(directory.resolve(name), rows)
+                : SampleRows.getResource(name);
+    }
+
+    private static ReadOptions selectOptions(String name) {
+        return LABELLED_FILES.contains(name) ? SampleRows.selectLabels("name") : ReadOptions.DEFAULT;
+    }
+}
