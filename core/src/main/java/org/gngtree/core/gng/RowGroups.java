@@ -15,23 +15,48 @@ public final class RowGroups {
 
     /** Puts row {@code firstRow + i} into group {@code groups[i]}, which is below {@code groupCount} or {@link #NO_GROUP}. */
     public static RowGroups sort(int[] groups, int groupCount, int firstRow) {
-        int[] starts = new int[groupCount + 1];
-        for (int group : groups) {
-            if (group != NO_GROUP) {
-                starts[group + 1]++;
-            }
-        }
+        int[] starts = computeStarts(groups, groupCount, 0);
+        int[] rowIndexes = new int[starts[groupCount]];
+        scatterIndexes(groups, starts.clone(), firstRow, rowIndexes);
+        return new RowGroups(starts, rowIndexes);
+    }
+
+    /** Returns where each group starts if the groups are laid out in order from {@code origin}, and where the last ends. */
+    public static int[] computeStarts(int[] groups, int groupCount, int origin) {
+        int[] starts = countRows(groups, groupCount);
+        starts[0] = origin;
         for (int group = 0; group < groupCount; group++) {
             starts[group + 1] += starts[group];
         }
-        int[] positions = starts.clone();
-        int[] rowIndexes = new int[starts[groupCount]];
+        return starts;
+    }
+
+    /** Returns the size of each group at the index of the group plus one. */
+    private static int[] countRows(int[] groups, int groupCount) {
+        int[] counts = new int[groupCount + 1];
+        for (int group : groups) {
+            if (group != NO_GROUP) {
+                counts[group + 1]++;
+            }
+        }
+        return counts;
+    }
+
+    private static void scatterIndexes(int[] groups, int[] positions, int firstRow, int[] rowIndexes) {
         for (int index = 0; index < groups.length; index++) {
             if (groups[index] != NO_GROUP) {
                 rowIndexes[positions[groups[index]]++] = firstRow + index;
             }
         }
-        return new RowGroups(starts, rowIndexes);
+    }
+
+    /** Returns the indexes of {@code rowCount} consecutive rows. */
+    public static int[] createRange(int firstRow, int rowCount) {
+        int[] rowIndexes = new int[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            rowIndexes[index] = firstRow + index;
+        }
+        return rowIndexes;
     }
 
     public int getGroupCount() {

@@ -1,7 +1,6 @@
 package org.gngtree.core.gng;
 
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.kernel.CentreSet;
@@ -69,19 +68,17 @@ public final class Splitter {
             return;
         }
         NearestCentreFinder finder = new NearestCentreFinder(centres);
-        for (int index = start; index < end; index += NearestCentreFinder.GROUP_SIZE) {
-            int rowCount = Math.min(NearestCentreFinder.GROUP_SIZE, end - index);
+        for (int index = start; index < end; index += NearestCentreFinder.BATCH_SIZE) {
+            int rowCount = Math.min(NearestCentreFinder.BATCH_SIZE, end - index);
             finder.matchRows(rows.getValues(), rowIndexes, index, rowCount, false);
-            for (int slot = 0; slot < rowCount; slot++) {
-                childIndexes[index + slot] = finder.getNearestCentre(slot);
-            }
+            finder.copyNearestCentres(childIndexes, index, rowCount);
         }
     }
 
     /** Returns the child index of each of {@code rowCount} consecutive rows. */
     public int[] assignRows(RowBlock rows, int firstRow, int rowCount) {
         int[] childIndexes = new int[rowCount];
-        assignRows(rows, IntStream.range(firstRow, firstRow + rowCount).toArray(), 0, rowCount, childIndexes);
+        assignRows(rows, RowGroups.createRange(firstRow, rowCount), 0, rowCount, childIndexes);
         return childIndexes;
     }
 

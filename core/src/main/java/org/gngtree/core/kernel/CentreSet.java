@@ -18,11 +18,11 @@ public final class CentreSet {
                     "centre count must be 1 to " + MAX_CENTRE_COUNT + ", got " + centreCount);
         }
         this.dimension = dimension;
-        // The padding keeps a full-width load of the last column inside the array.
-        this.columns = new float[centres.length + MAX_LANE_COUNT];
+        // A constant stride lets the JIT compiler move the bounds checks out of the distance loop.
+        this.columns = new float[dimension * MAX_CENTRE_COUNT];
         for (int centre = 0; centre < centreCount; centre++) {
             for (int axis = 0; axis < dimension; axis++) {
-                columns[axis * centreCount + centre] = centres[centre * dimension + axis];
+                columns[axis * MAX_CENTRE_COUNT + centre] = centres[centre * dimension + axis];
             }
         }
     }
@@ -36,7 +36,7 @@ public final class CentreSet {
     }
 
     public float getCoordinate(int centre, int axis) {
-        return columns[axis * centreCount + centre];
+        return columns[axis * MAX_CENTRE_COUNT + centre];
     }
 
     /** Returns a row-major copy of the centres. */

@@ -23,10 +23,11 @@ interface KernelSet {
     void computeDistances(float[] values, int[] rowOffsets, CentreSet centres, float[] distances);
 
     /**
-     * Returns the smallest distance key above {@code floorKey}, of which at least one must exist. The key of centre i
-     * is the bits of {@code distances[offset + i]} with {@link #INDEX_MASK} replaced by i.
+     * For {@link #GROUP_SIZE} slots, sets {@code keys[keyOffset + slot]} to the smallest distance key above {@code
+     * floorKeys[keyOffset + slot]}, of which at least one must exist. The key of centre i is the bits of its distance with
+     * {@link #INDEX_MASK} replaced by i.
      */
-    int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey);
+    void findMinimumKeys(float[] distances, int centreCount, int[] floorKeys, int[] keys, int keyOffset);
 
     /** See {@link Kernels#addResiduals}. */
     void addResiduals(float[] values, int rowOffset, float[] centre, float scale, int[] sums);

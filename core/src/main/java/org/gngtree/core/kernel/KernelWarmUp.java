@@ -13,7 +13,7 @@ final class KernelWarmUp {
 
     static void runKernels() {
         SplittableRandom random = new SplittableRandom(0);
-        float[] values = new float[(CentreSet.MAX_CENTRE_COUNT + NearestCentreFinder.GROUP_SIZE) * DIMENSION];
+        float[] values = new float[(CentreSet.MAX_CENTRE_COUNT + KernelSet.GROUP_SIZE) * DIMENSION];
         for (int index = 0; index < values.length; index++) {
             values[index] = random.nextFloat();
         }

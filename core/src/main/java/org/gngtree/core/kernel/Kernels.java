@@ -12,6 +12,9 @@ public final class Kernels {
     /** The magnitude at which a quantized residual saturates. */
     public static final int MAX_RESIDUAL = 1 << 16;
 
+    /** The number of rows to pass to {@link #prefetchRows} at once: they fit in the L1 cache, and fewer take longer. */
+    public static final int PREFETCH_ROW_COUNT = 64;
+
     private static final int FLOATS_PER_CACHE_LINE = 16;
 
     static final KernelSet SELECTED = selectKernels();
@@ -59,16 +62,23 @@ public final class Kernels {
     }
 
     /**
-     * Reads one value from each cache line of rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]}, so that their
-     * cache misses overlap instead of stalling a later loop one after another. Java has no prefetch instruction.
+     * Reads one value from each of the first five cache lines of rows {@code rowIndexes[start]} to {@code rowIndexes[end -
+     * 1]}, so that their cache misses overlap instead of stalling a later loop one after another. Java has no prefetch
+     * instruction. The hardware prefetcher covers the rest of a longer row.
      */
-    static void prefetchRows(float[] values, int dimension, int[] rowIndexes, int start, int end) {
+    public static void prefetchRows(float[] values, int dimension, int[] rowIndexes, int start, int end) {
+        int secondLine = Math.min(FLOATS_PER_CACHE_LINE, dimension - 1);
+        int thirdLine = Math.min(2 * FLOATS_PER_CACHE_LINE, dimension - 1);
+        int fourthLine = Math.min(3 * FLOATS_PER_CACHE_LINE, dimension - 1);
+        int fifthLine = Math.min(4 * FLOATS_PER_CACHE_LINE, dimension - 1);
         int bits = 0;
-        for (int axis = 0; axis < dimension + FLOATS_PER_CACHE_LINE - 1; axis += FLOATS_PER_CACHE_LINE) {
-            int offset = Math.min(axis, dimension - 1);
-            for (int index = start; index < end; index++) {
-                bits += Float.floatToRawIntBits(values[rowIndexes[index] * dimension + offset]);
-            }
+        for (int index = start; index < end; index++) {
+            int offset = rowIndexes[index] * dimension;
+            bits += Float.floatToRawIntBits(values[offset])
+                    + Float.floatToRawIntBits(values[offset + secondLine])
+                    + Float.floatToRawIntBits(values[offset + thirdLine])
+                    + Float.floatToRawIntBits(values[offset + fourthLine])
+                    + Float.floatToRawIntBits(values[offset + fifthLine]);
         }
         // The store is rare, so that threads do not contend for its cache line.
         if (bits == prefetchSink) {

@@ -1,9 +1,9 @@
 package org.gngtree.core.kernel;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * Finds the nearest and second-nearest centre for groups of rows. Holds scratch space, so is not thread-safe.
+ * Finds the nearest and second-nearest centre for batches of rows. Holds scratch space, so is not thread-safe.
  *
  * <p>Centres are compared by their float32 squared distance with the five low mantissa bits replaced by the centre
  * index, so one integer minimum finds the nearest and ties go to the lowest index. If that distance overflows or is too
@@ -12,20 +12,24 @@ import java.util.Arrays;
  */
 public final class NearestCentreFinder {
     /** The maximum number of rows per call of {@link #matchRows}. */
-    public static final int GROUP_SIZE = KernelSet.GROUP_SIZE;
+    public static final int BATCH_SIZE = Long.SIZE;
 
+    private static final int GROUP_SIZE = KernelSet.GROUP_SIZE;
     private static final int STRIDE = CentreSet.MAX_CENTRE_COUNT;
+    private static final int[] NO_FLOOR_KEYS =
+            IntStream.generate(() -> -1).limit(BATCH_SIZE).toArray();
     private static final int MIN_ACCURATE_KEY = Float.floatToRawIntBits(0x1p-100f);
     private static final int MAX_ACCURATE_KEY = Float.floatToRawIntBits(0x1p120f);
 
     private final CentreSet centres;
     private final int[] rowOffsets = new int[GROUP_SIZE];
     private final float[] distances = new float[GROUP_SIZE * STRIDE];
-    private final double[] wideDistances = new double[STRIDE];
-    private final int[] nearestCentres = new int[GROUP_SIZE];
-    private final int[] secondCentres = new int[GROUP_SIZE];
-    private final double[] nearestDistances = new double[GROUP_SIZE];
-    private final double[] secondDistances = new double[GROUP_SIZE];
+    private final int[] nearestKeys = new int[BATCH_SIZE];
+    private final int[] secondKeys = new int[BATCH_SIZE];
+    /** The float64 distances to the nearest and second-nearest centre, for the slots in {@link #wideSlots}. */
+    private double[] wideDistances = {};
+
+    private long wideSlots;
 
     public NearestCentreFinder(CentreSet centres) {
         this.centres = centres;
@@ -38,43 +42,53 @@ public final class NearestCentreFinder {
      * @param includeSecond whether to find the second-nearest centre too, which requires at least two centres
      */
     public void matchRows(float[] values, int[] rowIndexes, int start, int rowCount, boolean includeSecond) {
-        for (int slot = 0; slot < GROUP_SIZE; slot++) {
-            rowOffsets[slot] = rowIndexes[start + Math.min(slot, rowCount - 1)] * centres.getDimension();
-        }
         Kernels.prefetchRows(values, centres.getDimension(), rowIndexes, start, start + rowCount);
-        Kernels.SELECTED.computeDistances(values, rowOffsets, centres, distances);
-        int centreCount = centres.getCentreCount();
-        for (int slot = 0; slot < rowCount; slot++) {
-            int key = Kernels.SELECTED.findMinimumKey(distances, slot * STRIDE, centreCount, -1);
-            nearestCentres[slot] = key & KernelSet.INDEX_MASK;
-            nearestDistances[slot] = decodeDistance(key);
+        for (int slot = 0; slot < rowCount; slot += GROUP_SIZE) {
+            selectGroup(rowIndexes, start + slot, start + rowCount - 1);
+            Kernels.SELECTED.computeDistances(values, rowOffsets, centres, distances);
+            Kernels.SELECTED.findMinimumKeys(distances, centres.getCentreCount(), NO_FLOOR_KEYS, nearestKeys, slot);
             if (includeSecond) {
-                int secondKey = Kernels.SELECTED.findMinimumKey(distances, slot * STRIDE, centreCount, key);
-                secondCentres[slot] = secondKey & KernelSet.INDEX_MASK;
-                secondDistances[slot] = decodeDistance(secondKey);
+                Kernels.SELECTED.findMinimumKeys(distances, centres.getCentreCount(), nearestKeys, secondKeys, slot);
             }
-            if ((key < MIN_ACCURATE_KEY || key > MAX_ACCURATE_KEY) && !equalsNearestCentre(values, slot)) {
-                matchInFloat64(values, slot);
+        }
+        wideSlots = 0;
+        for (int slot = 0; slot < rowCount; slot++) {
+            if (nearestKeys[slot] < MIN_ACCURATE_KEY || nearestKeys[slot] > MAX_ACCURATE_KEY) {
+                matchInFloat64(values, rowIndexes[start + slot] * centres.getDimension(), slot);
             }
+        }
+    }
+
+    /** Repeats the last row to fill a partial group. */
+    private void selectGroup(int[] rowIndexes, int firstIndex, int lastIndex) {
+        for (int index = 0; index < GROUP_SIZE; index++) {
+            rowOffsets[index] = rowIndexes[Math.min(firstIndex + index, lastIndex)] * centres.getDimension();
         }
     }
 
     public int getNearestCentre(int slot) {
-        return nearestCentres[slot];
+        return nearestKeys[slot] & KernelSet.INDEX_MASK;
+    }
+
+    /** Stores the nearest centres of the first {@code rowCount} slots from {@code destination[offset]} on. */
+    public void copyNearestCentres(int[] destination, int offset, int rowCount) {
+        for (int slot = 0; slot < rowCount; slot++) {
+            destination[offset + slot] = getNearestCentre(slot);
+        }
     }
 
     /** Returns the squared distance to the nearest centre. */
     public double getNearestDistance(int slot) {
-        return nearestDistances[slot];
+        return (wideSlots >>> slot & 1) == 0 ? decodeDistance(nearestKeys[slot]) : wideDistances[2 * slot];
     }
 
     public int getSecondCentre(int slot) {
-        return secondCentres[slot];
+        return secondKeys[slot] & KernelSet.INDEX_MASK;
     }
 
     /** Returns the squared distance to the second-nearest centre, or infinity if only that one overflowed float32. */
     public double getSecondDistance(int slot) {
-        return secondDistances[slot];
+        return (wideSlots >>> slot & 1) == 0 ? decodeDistance(secondKeys[slot]) : wideDistances[2 * slot + 1];
     }
 
     private static float decodeDistance(int key) {
@@ -82,36 +96,45 @@ public final class NearestCentreFinder {
     }
 
     /** Duplicated rows coincide with their centre; their distance of zero is exact and needs no float64 pass. */
-    private boolean equalsNearestCentre(float[] values, int slot) {
+    private boolean equalsNearestCentre(float[] values, int offset, int slot) {
         for (int axis = 0; axis < centres.getDimension(); axis++) {
-            if (values[rowOffsets[slot] + axis] != centres.getCoordinate(nearestCentres[slot], axis)) {
+            if (values[offset + axis] != centres.getCoordinate(getNearestCentre(slot), axis)) {
                 return false;
             }
         }
         return true;
     }
 
-    private void matchInFloat64(float[] values, int slot) {
-        int centreCount = centres.getCentreCount();
-        Arrays.fill(wideDistances, 0);
+    private void matchInFloat64(float[] values, int offset, int slot) {
+        if (equalsNearestCentre(values, offset, slot)) {
+            return;
+        }
+        double[] sums = new double[centres.getCentreCount()];
         for (int axis = 0; axis < centres.getDimension(); axis++) {
-            double value = values[rowOffsets[slot] + axis];
-            for (int centre = 0; centre < centreCount; centre++) {
+            double value = values[offset + axis];
+            for (int centre = 0; centre < sums.length; centre++) {
                 double difference = value - centres.getCoordinate(centre, axis);
-                wideDistances[centre] += difference * difference;
+                sums[centre] += difference * difference;
             }
         }
-        nearestDistances[slot] = Double.POSITIVE_INFINITY;
-        for (int centre = 0; centre < centreCount; centre++) {
-            if (wideDistances[centre] < nearestDistances[slot]) {
-                secondCentres[slot] = nearestCentres[slot];
-                secondDistances[slot] = nearestDistances[slot];
-                nearestCentres[slot] = centre;
-                nearestDistances[slot] = wideDistances[centre];
-            } else if (wideDistances[centre] < secondDistances[slot]) {
-                secondCentres[slot] = centre;
-                secondDistances[slot] = wideDistances[centre];
+        double nearestDistance = Double.POSITIVE_INFINITY;
+        double secondDistance = Double.POSITIVE_INFINITY;
+        for (int centre = 0; centre < sums.length; centre++) {
+            if (sums[centre] < nearestDistance) {
+                secondKeys[slot] = nearestKeys[slot];
+                secondDistance = nearestDistance;
+                nearestKeys[slot] = centre;
+                nearestDistance = sums[centre];
+            } else if (sums[centre] < secondDistance) {
+                secondKeys[slot] = centre;
+                secondDistance = sums[centre];
             }
         }
+        if (wideDistances.length == 0) {
+            wideDistances = new double[2 * BATCH_SIZE];
+        }
+        wideSlots |= 1L << slot;
+        wideDistances[2 * slot] = nearestDistance;
+        wideDistances[2 * slot + 1] = secondDistance;
     }
 }

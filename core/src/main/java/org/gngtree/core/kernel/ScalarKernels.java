@@ -35,7 +35,7 @@ final class ScalarKernels implements KernelSet {
                 float sum2 = 0;
                 float sum3 = 0;
                 for (int axis = 0; axis < dimension; axis++) {
-                    float coordinate = columns[axis * centreCount + centre];
+                    float coordinate = columns[axis * CentreSet.MAX_CENTRE_COUNT + centre];
                     sum0 = addSquare(coordinate - values[row0 + axis], sum0);
                     sum1 = addSquare(coordinate - values[row1 + axis], sum1);
                     sum2 = addSquare(coordinate - values[row2 + axis], sum2);
@@ -55,7 +55,14 @@ final class ScalarKernels implements KernelSet {
     }
 
     @Override
-    public int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey) {
+    public void findMinimumKeys(float[] distances, int centreCount, int[] floorKeys, int[] keys, int keyOffset) {
+        for (int slot = 0; slot < GROUP_SIZE; slot++) {
+            keys[keyOffset + slot] = findMinimumKey(
+                    distances, slot * CentreSet.MAX_CENTRE_COUNT, centreCount, floorKeys[keyOffset + slot]);
+        }
+    }
+
+    private static int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey) {
         int minimum = Integer.MAX_VALUE;
         for (int centre = 0; centre < centreCount; centre++) {
             int key = (Float.floatToRawIntBits(distances[offset + centre]) & ~INDEX_MASK) | centre;

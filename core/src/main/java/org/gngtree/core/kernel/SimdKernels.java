@@ -32,15 +32,72 @@ final class SimdKernels implements KernelSet {
 
     @Override
     public void computeDistances(float[] values, int[] rowOffsets, CentreSet centres, float[] distances) {
-        for (int centre = 0; centre < centres.getCentreCount(); centre += LANE_COUNT) {
-            computeLaneDistances(values, rowOffsets, centres, centre, distances);
+        int centre = 0;
+        for (; centre + LANE_COUNT < centres.getCentreCount(); centre += 2 * LANE_COUNT) {
+            computeTwoVectors(values, rowOffsets, 0, centres, centre, distances);
+            computeTwoVectors(values, rowOffsets, GROUP_SIZE / 2, centres, centre, distances);
+        }
+        if (centre < centres.getCentreCount()) {
+            computeOneVector(values, rowOffsets, centres, centre, distances);
         }
     }
 
-    private static void computeLaneDistances(
+    /** Measures four rows against two vectors of centres, which takes a third fewer loads than {@link #computeOneVector}. */
+    private static void computeTwoVectors(
+            float[] values, int[] rowOffsets, int firstSlot, CentreSet centres, int firstCentre, float[] distances) {
+        float[] columns = centres.getColumns();
+        int dimension = centres.getDimension();
+        int row0 = rowOffsets[firstSlot];
+        int row1 = rowOffsets[firstSlot + 1];
+        int row2 = rowOffsets[firstSlot + 2];
+        int row3 = rowOffsets[firstSlot + 3];
+        FloatVector low0 = FloatVector.zero(FLOATS);
+        FloatVector low1 = low0;
+        FloatVector low2 = low0;
+        FloatVector low3 = low0;
+        FloatVector high0 = low0;
+        FloatVector high1 = low0;
+        FloatVector high2 = low0;
+        FloatVector high3 = low0;
+        for (int axis = 0; axis < dimension; axis++) {
+            FloatVector lowColumn = FloatVector.fromArray(FLOATS, columns, axis * STRIDE + firstCentre);
+            FloatVector highColumn = FloatVector.fromArray(FLOATS, columns, axis * STRIDE + firstCentre + LANE_COUNT);
+            FloatVector value = FloatVector.broadcast(FLOATS, values[row0 + axis]);
+            FloatVector difference = lowColumn.sub(value);
+            low0 = difference.fma(difference, low0);
+            difference = highColumn.sub(value);
+            high0 = difference.fma(difference, high0);
+            value = FloatVector.broadcast(FLOATS, values[row1 + axis]);
+            difference = lowColumn.sub(value);
+            low1 = difference.fma(difference, low1);
+            difference = highColumn.sub(value);
+            high1 = difference.fma(difference, high1);
+            value = FloatVector.broadcast(FLOATS, values[row2 + axis]);
+            difference = lowColumn.sub(value);
+            low2 = difference.fma(difference, low2);
+            difference = highColumn.sub(value);
+            high2 = difference.fma(difference, high2);
+            value = FloatVector.broadcast(FLOATS, values[row3 + axis]);
+            difference = lowColumn.sub(value);
+            low3 = difference.fma(difference, low3);
+            difference = highColumn.sub(value);
+            high3 = difference.fma(difference, high3);
+        }
+        int offset = firstSlot * STRIDE + firstCentre;
+        low0.intoArray(distances, offset);
+        high0.intoArray(distances, offset + LANE_COUNT);
+        low1.intoArray(distances, offset + STRIDE);
+        high1.intoArray(distances, offset + STRIDE + LANE_COUNT);
+        low2.intoArray(distances, offset + 2 * STRIDE);
+        high2.intoArray(distances, offset + 2 * STRIDE + LANE_COUNT);
+        low3.intoArray(distances, offset + 3 * STRIDE);
+        high3.intoArray(distances, offset + 3 * STRIDE + LANE_COUNT);
+    }
+
+    /** Measures eight rows against one vector of centres. */
+    private static void computeOneVector(
             float[] values, int[] rowOffsets, CentreSet centres, int firstCentre, float[] distances) {
         float[] columns = centres.getColumns();
-        int centreCount = centres.getCentreCount();
         int dimension = centres.getDimension();
         int row0 = rowOffsets[0];
         int row1 = rowOffsets[1];
@@ -59,7 +116,7 @@ final class SimdKernels implements KernelSet {
         FloatVector sum6 = sum0;
         FloatVector sum7 = sum0;
         for (int axis = 0; axis < dimension; axis++) {
-            FloatVector column = FloatVector.fromArray(FLOATS, columns, axis * centreCount + firstCentre);
+            FloatVector column = FloatVector.fromArray(FLOATS, columns, axis * STRIDE + firstCentre);
             FloatVector difference0 = column.sub(values[row0 + axis]);
             sum0 = difference0.fma(difference0, sum0);
             FloatVector difference1 = column.sub(values[row1 + axis]);
@@ -88,18 +145,20 @@ final class SimdKernels implements KernelSet {
     }
 
     @Override
-    public int findMinimumKey(float[] distances, int offset, int centreCount, int floorKey) {
-        // With this bias, keys above floorKey stay in order and the others wrap around to larger values.
-        int bias = Integer.MAX_VALUE - floorKey;
-        IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-        for (int centre = 0; centre < STRIDE; centre += LANE_COUNT) {
-            minimum = minimum.min(FloatVector.fromArray(FLOATS, distances, offset + centre)
-                    .reinterpretAsInts()
-                    .and(~INDEX_MASK)
-                    .or(IntVector.fromArray(INTS, KEY_TAGS, centreCount * STRIDE + centre))
-                    .add(bias));
+    public void findMinimumKeys(float[] distances, int centreCount, int[] floorKeys, int[] keys, int keyOffset) {
+        for (int slot = 0; slot < GROUP_SIZE; slot++) {
+            // With this bias, keys above the floor stay in order and the others wrap around to larger values.
+            int bias = Integer.MAX_VALUE - floorKeys[keyOffset + slot];
+            IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+            for (int centre = 0; centre < STRIDE; centre += LANE_COUNT) {
+                minimum = minimum.min(FloatVector.fromArray(FLOATS, distances, slot * STRIDE + centre)
+                        .reinterpretAsInts()
+                        .and(~INDEX_MASK)
+                        .or(IntVector.fromArray(INTS, KEY_TAGS, centreCount * STRIDE + centre))
+                        .add(bias));
+            }
+            keys[keyOffset + slot] = minimum.reduceLanes(VectorOperators.MIN) - bias;
         }
-        return minimum.reduceLanes(VectorOperators.MIN) - bias;
     }
 
     @Override

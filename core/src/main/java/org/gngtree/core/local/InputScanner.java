@@ -3,7 +3,9 @@ package org.gngtree.core.local;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.gng.RowGroups;
 
 /**
  * Makes passes over the input. Input that fits in memory is read once and keeps its labels. Larger input is read again
@@ -44,6 +46,33 @@ final class InputScanner {
             readNanos += System.nanoTime();
         }
         consumeBatch(consumer);
+    }
+
+    /**
+     * Makes a pass that sorts the rows into groups. Resident input is only indexed, and returned. Other input goes to {@code
+     * overflowHandler} batch by batch, and the result has no rows.
+     *
+     * @param classifier gives each row of a block a group below {@code groupCount}, or {@link RowGroups#NO_GROUP}
+     */
+    GroupedRows groupRows(
+            TaskPool pool,
+            int groupCount,
+            Function<LabelledBlock, int[]> classifier,
+            TaskPool.Task<GroupedRows, ?> overflowHandler)
+            throws IOException {
+        List<GroupedRows.Block> residentBlocks = new ArrayList<>();
+        scanBatches(blocks -> {
+            List<GroupedRows.Block> groupedBlocks = pool.mapAll(
+                    blocks,
+                    block -> new GroupedRows.Block(
+                            block.getRows(), RowGroups.sort(classifier.apply(block), groupCount, 0)));
+            if (isResident()) {
+                residentBlocks.addAll(groupedBlocks);
+            } else {
+                overflowHandler.apply(new GroupedRows(groupedBlocks));
+            }
+        });
+        return new GroupedRows(residentBlocks);
     }
 
     private void consumeBatch(BatchConsumer consumer) throws IOException {

@@ -2,8 +2,8 @@ package org.gngtree.core.local;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
@@ -28,10 +28,10 @@ public final class LocalBuilder {
     private final ShardRowStore store;
     private final Path directory;
 
-    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory) {
+    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory, ThreadBuffers buffers) {
         this.tree = tree;
         this.plan = ShardPlan.pack(tree, shardRowCount);
-        this.store = new ShardRowStore(tree, plan, directory);
+        this.store = new ShardRowStore(tree, plan, directory, buffers);
         this.directory = directory;
     }
 
@@ -56,8 +56,9 @@ public final class LocalBuilder {
             InputScanner input = new InputScanner(source, limits);
             UpperTree root = UpperTree.createRoot(
                     parameters, source.getDimension(), rowCount, 0, rowCount - 1, limits.subtreeRowLimit());
-            UpperTree tree = new UpperTreeBuilder(input, pool, limits).growTree(root);
-            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath());
+            ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
+            UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
+            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath(), buffers);
             builder.store.addInput(input, pool);
             long shardStartNanos = System.nanoTime();
             long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();
@@ -74,22 +75,28 @@ public final class LocalBuilder {
         }
     }
 
+    /** Writes each subtree while its rows are still in the processor's caches. */
     private ShardResult buildShard(int shard) throws IOException {
         long startNanos = System.nanoTime();
-        List<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
+        IntFunction<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
+        long loadNanos = System.nanoTime() - startNanos;
         int[] labels = plan.getLabels(shard);
-        List<Subtree> subtrees = new ArrayList<>();
-        for (int index = 0; index < labels.length; index++) {
-            subtrees.add(
-                    SubtreeBuilder.build(tree.getParameters(), tree.getSpec(labels[index]), subtreeRows.get(index)));
-        }
-        long constructionNanos = System.nanoTime() - startNanos;
-        ShardSummary summary = StagingDirectory.writeDurably(
-                LocalIndex.getShardPath(directory, shard),
-                output -> ShardWriter.write(output, LocalIndex.INSTANCE_ID, subtrees));
-        double squaredError =
-                subtrees.stream().mapToDouble(Subtree::computeSquaredError).sum();
-        return new ShardResult(summary, squaredError, constructionNanos, System.nanoTime() - startNanos);
+        ShardResult result = StagingDirectory.writeDurably(LocalIndex.getShardPath(directory, shard), output -> {
+            ShardWriter writer = new ShardWriter(output, LocalIndex.INSTANCE_ID, tree.getDimension(), labels.length);
+            long constructionNanos = loadNanos;
+            double squaredError = 0;
+            for (int index = 0; index < labels.length; index++) {
+                constructionNanos -= System.nanoTime();
+                Subtree subtree = SubtreeBuilder.build(
+                        tree.getParameters(), tree.getSpec(labels[index]), subtreeRows.apply(index));
+                constructionNanos += System.nanoTime();
+                writer.writeSubtree(subtree);
+                squaredError += subtree.computeSquaredError();
+            }
+            return new ShardResult(writer.writeSummary(), squaredError, constructionNanos, 0);
+        });
+        return new ShardResult(
+                result.summary(), result.squaredError(), result.constructionNanos(), System.nanoTime() - startNanos);
     }
 
     /** Threads construct and write shards concurrently, so the wall time is divided in the ratio of their own times. */

@@ -10,10 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
 
@@ -27,22 +27,22 @@ final class ShardRowStore {
     private final ShardPlan plan;
     private final Path directory;
 
-    /** The position of each subtree label in its shard. */
-    private final int[] subtreeIndexes;
+    private final ThreadBuffers buffers;
+    /** The position of each subtree label in depth-first order, which is its group in {@link GroupedRows}. */
+    private final int[] groups;
 
-    private List<IndexedBlock> blocks = List.of();
+    private GroupedRows residentRows = new GroupedRows(List.of());
     private long spillNanos;
 
-    ShardRowStore(UpperTree tree, ShardPlan plan, Path directory) {
+    ShardRowStore(UpperTree tree, ShardPlan plan, Path directory, ThreadBuffers buffers) {
         this.tree = tree;
         this.plan = plan;
         this.directory = directory;
-        this.subtreeIndexes = new int[tree.getLabelCount()];
-        for (int shard = 0; shard < plan.getShardCount(); shard++) {
-            int[] labels = plan.getLabels(shard);
-            for (int index = 0; index < labels.length; index++) {
-                subtreeIndexes[labels[index]] = index;
-            }
+        this.buffers = buffers;
+        this.groups = new int[tree.getLabelCount()];
+        int[] labels = tree.getSubtreeLabels();
+        for (int group = 0; group < labels.length; group++) {
+            groups[labels[group]] = group;
         }
     }
 
@@ -56,33 +56,29 @@ final class ShardRowStore {
     }
 
     void addInput(InputScanner input, TaskPool pool) throws IOException {
-        input.scanBatches(batch -> {
-            blocks = pool.mapAll(batch, this::indexBlock);
-            if (!input.isResident()) {
-                long startNanos = System.nanoTime();
-                pool.mapAll(getShards(), this::spillShard);
-                spillNanos += System.nanoTime() - startNanos;
-                blocks = List.of();
-            }
+        residentRows = input.groupRows(pool, tree.getSubtreeLabels().length, this::findGroups, batch -> {
+            long startNanos = System.nanoTime();
+            List<Path> paths = pool.mapAll(getShards(), shard -> spillShard(batch, shard));
+            spillNanos += System.nanoTime() - startNanos;
+            return paths;
         });
     }
 
-    private IndexedBlock indexBlock(LabelledBlock block) {
+    private int[] findGroups(LabelledBlock block) {
         int[] labels = block.advanceLabels(tree.getLevels());
-        int[] shards = new int[labels.length];
-        Arrays.setAll(shards, row -> plan.getShard(labels[row]));
-        return new IndexedBlock(block.getRows(), labels, RowGroups.sort(shards, plan.getShardCount(), 0));
+        int[] rowGroups = new int[labels.length];
+        for (int row = 0; row < labels.length; row++) {
+            rowGroups[row] = groups[labels[row]];
+        }
+        return rowGroups;
     }
 
-    private Path spillShard(int shard) throws IOException {
-        List<RowBlock> subtrees = Arrays.stream(plan.getLabels(shard))
-                .mapToObj(_ -> new RowBlock(tree.getDimension(), 0))
-                .toList();
-        copyResidentRows(shard, subtrees);
+    private Path spillShard(GroupedRows batch, int shard) throws IOException {
         Path path = getSpillPath(shard);
         try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(
                 Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)))) {
-            for (RowBlock rows : subtrees) {
+            for (int label : plan.getLabels(shard)) {
+                RowBlock rows = copySubtreeRows(batch, label);
                 output.writeInt(rows.getSerializedSize());
                 output.write(Buffers.encode(rows.getSerializedSize(), rows::writeTo));
             }
@@ -90,44 +86,38 @@ final class ShardRowStore {
         return path;
     }
 
-    /** Returns the rows of each subtree of {@code shard}, and deletes its temporary file. Thread-safe across shards. */
-    List<RowBlock> takeSubtreeRows(int shard) throws IOException {
-        List<RowBlock> subtrees = Arrays.stream(plan.getLabels(shard))
+    private RowBlock copySubtreeRows(GroupedRows source, int label) {
+        return source.appendGroup(groups[label], buffers.getEmptyBlock(source.countRows(groups[label])));
+    }
+
+    /**
+     * Returns a function from the position of a subtree in {@code shard} to its rows, which stay valid until the next call
+     * of that function. Deletes the shard's temporary file. Thread-safe across shards.
+     */
+    IntFunction<RowBlock> takeSubtreeRows(int shard) throws IOException {
+        int[] labels = plan.getLabels(shard);
+        Path path = getSpillPath(shard);
+        if (!Files.exists(path)) {
+            return index -> copySubtreeRows(residentRows, labels[index]);
+        }
+        List<RowBlock> subtrees = Arrays.stream(labels)
                 .mapToObj(label -> new RowBlock(
                         tree.getDimension(), Math.toIntExact(tree.getSpec(label).rowCount())))
                 .toList();
-        copyResidentRows(shard, subtrees);
-        Path path = getSpillPath(shard);
-        if (Files.exists(path)) {
-            long remainingBytes = Files.size(path);
-            try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
-                for (int index = 0; remainingBytes > 0; index = (index + 1) % subtrees.size()) {
-                    byte[] bytes = new byte[input.readInt()];
-                    input.readFully(bytes);
-                    subtrees.get(index).addRowsFrom(Buffers.wrap(bytes));
-                    remainingBytes -= Integer.BYTES + bytes.length;
-                }
-            }
-            Files.delete(path);
-        }
-        return subtrees;
-    }
-
-    private void copyResidentRows(int shard, List<RowBlock> subtrees) {
-        for (IndexedBlock block : blocks) {
-            int[] rowIndexes = block.shards().getRowIndexes();
-            for (int index = block.shards().getStart(shard);
-                    index < block.shards().getStart(shard + 1);
-                    index++) {
-                int row = rowIndexes[index];
-                subtrees.get(subtreeIndexes[block.labels()[row]]).addRow(block.rows(), row);
+        long remainingBytes = Files.size(path);
+        try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
+            for (int index = 0; remainingBytes > 0; index = (index + 1) % subtrees.size()) {
+                byte[] bytes = new byte[input.readInt()];
+                input.readFully(bytes);
+                subtrees.get(index).addRowsFrom(Buffers.wrap(bytes));
+                remainingBytes -= Integer.BYTES + bytes.length;
             }
         }
+        Files.delete(path);
+        return subtrees::get;
     }
 
     private Path getSpillPath(int shard) {
         return directory.resolve("tmp-rows-" + shard);
     }
-
-    private record IndexedBlock(RowBlock rows, int[] labels, RowGroups shards) {}
 }

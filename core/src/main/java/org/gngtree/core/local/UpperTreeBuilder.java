@@ -2,11 +2,14 @@ package org.gngtree.core.local;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.tree.Census;
@@ -18,8 +21,10 @@ final class UpperTreeBuilder {
     private final InputScanner input;
     private final TaskPool pool;
     private final BuildLimits limits;
+    private final ThreadBuffers buffers;
 
-    UpperTreeBuilder(InputScanner input, TaskPool pool, BuildLimits limits) {
+    UpperTreeBuilder(InputScanner input, TaskPool pool, BuildLimits limits, ThreadBuffers buffers) {
+        this.buffers = buffers;
         this.input = input;
         this.pool = pool;
         this.limits = limits;
@@ -47,34 +52,48 @@ final class UpperTreeBuilder {
                 samples.clear();
                 sampleRowCount = selector.getExpectedRowCount();
             }
-            // The margin is several standard deviations of the sample size, so the block rarely grows.
-            int capacity = (int) (selector.getExpectedRowCount() * 17 / 16);
-            samples.add(new Sample(label, selector, new RowBlock(tree.getDimension(), capacity)));
+            samples.add(new Sample(label, selector));
         }
         splitters.addAll(trainSamples(tree, samples));
         return splitters;
     }
 
     private List<Splitter> trainSamples(UpperTree tree, List<Sample> samples) throws IOException {
-        Sample[] samplesByLabel = new Sample[tree.getLabelCount()];
-        samples.forEach(sample -> samplesByLabel[sample.label()] = sample);
-        input.scanBatches(blocks -> pool.mapAll(blocks, block -> addSampledRows(tree, block, samplesByLabel)));
-        return pool.mapAll(
-                samples, sample -> GngState.train(tree.getParameters(), tree.getSpec(sample.label()), sample.rows()));
+        int[] sampleIndexes = new int[tree.getLabelCount()];
+        Arrays.fill(sampleIndexes, RowGroups.NO_GROUP);
+        List<Integer> indexes = IntStream.range(0, samples.size()).boxed().toList();
+        indexes.forEach(index -> sampleIndexes[samples.get(index).label()] = index);
+        // The margin is several standard deviations of the sample size, so a block rarely grows.
+        List<RowBlock> copiedRows = samples.stream()
+                .map(sample -> new RowBlock(
+                        tree.getDimension(),
+                        input.isResident() ? 0 : (int) (sample.selector().getExpectedRowCount() * 17 / 16)))
+                .toList();
+        GroupedRows residentRows = input.groupRows(
+                pool,
+                samples.size(),
+                block -> selectRows(
+                        block.advanceLabels(tree.getLevels()), block.getRows().getIds(), sampleIndexes, samples),
+                batch -> pool.mapAll(indexes, index -> batch.appendGroup(index, copiedRows.get(index))));
+        return pool.mapAll(indexes, index -> {
+            RowBlock rows = input.isResident()
+                    ? residentRows.appendGroup(index, buffers.getEmptyBlock(residentRows.countRows(index)))
+                    : copiedRows.get(index);
+            return GngState.train(
+                    tree.getParameters(), tree.getSpec(samples.get(index).label()), rows);
+        });
     }
 
-    private static LabelledBlock addSampledRows(UpperTree tree, LabelledBlock block, Sample[] samplesByLabel) {
-        int[] labels = block.advanceLabels(tree.getLevels());
-        RowBlock rows = block.getRows();
+    /** Returns the index of the sample that contains each row, or {@link RowGroups#NO_GROUP}. */
+    private static int[] selectRows(int[] labels, long[] ids, int[] sampleIndexes, List<Sample> samples) {
+        int[] groups = new int[labels.length];
         for (int row = 0; row < labels.length; row++) {
-            Sample sample = samplesByLabel[labels[row]];
-            if (sample != null && sample.selector().contains(rows.getIds()[row])) {
-                synchronized (sample) {
-                    sample.rows().addRow(rows, row);
-                }
-            }
+            int index = sampleIndexes[labels[row]];
+            boolean isSampled =
+                    index != RowGroups.NO_GROUP && samples.get(index).selector().contains(ids[row]);
+            groups[row] = isSampled ? index : RowGroups.NO_GROUP;
         }
-        return block;
+        return groups;
     }
 
     private Census takeCensus(UpperTree tree, Level level) throws IOException {
@@ -89,5 +108,5 @@ final class UpperTreeBuilder {
         return Objects.requireNonNull(total.get());
     }
 
-    private record Sample(int label, SampleSelector selector, RowBlock rows) {}
+    private record Sample(int label, SampleSelector selector) {}
 }

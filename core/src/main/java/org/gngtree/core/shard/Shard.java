@@ -51,9 +51,9 @@ public final class Shard implements Closeable {
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
         int subtreeCount = shape.getInt();
-        reader.extendSalt(shape.getLong());
         List<StoredSubtree> subtrees = new ArrayList<>();
         while (subtrees.size() < subtreeCount) {
+            reader.extendSalt(Buffers.wrap(reader.readFrame()).getLong());
             subtrees.add(new StoredSubtree(source, reader, dimension, residentCodes));
             splitterHandler.consumeFrame(reader);
         }

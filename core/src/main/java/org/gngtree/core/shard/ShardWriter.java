@@ -1,77 +1,89 @@
 package org.gngtree.core.shard;
+import org.gngtree.core.filter.ProjectionTrainer;
+import org.gngtree.core.filter.Projection;
+import org.gngtree.core.filter.ProjectedCodes;
+import org.gngtree.core.data.RowBlock;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
-import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.filter.ProjectedCodes;
-import org.gngtree.core.filter.Projection;
-import org.gngtree.core.filter.ProjectionTrainer;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
-import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
 /** Writes shard files. The same subtrees give the same bytes at every vector width. */
 public final class ShardWriter {
     private static final String FORMAT_NAME = "shard";
-    private static final int VERSION_PROJECTED_CODES = 2;
+    private static final int VERSION_SUBTREE_KEYS = 3;
 
-    private ShardWriter() {}
+    private final SectionWriter writer;
+    private final List<SubtreeSummary> summaries = new ArrayList<>();
+    private long rowChecksum;
 
     /**
-     * Writes the header and a frame with int32 dimension, int32 subtree count and an int64 hash of the content, which salts the later checksums: an open shard that is overwritten with another valid shard then fails them. For each subtree there follow a frame of
-     * {@link ShardNode}s, the {@link RowFormat} records, the {@link LeafCodes}, a frame with the {@link ProjectedCodes}, which may be empty, and a frame with the inner nodes' splitters
-     * in depth-first order. A frame with the summary ends the file.
-     *
-     * <p>Besides its arguments this method holds the codes of one subtree. It does not flush or close {@code output}.
-     *
-     * @param subtrees at least one
+     * Writes the header and a frame with int32 dimension and int32 subtree count. The caller then writes that many
+     * subtrees, at least one, and the summary, and flushes and closes {@code output}.
      */
+    public ShardWriter(OutputStream output, String instanceId, int dimension, int subtreeCount) throws IOException {
+        writer = new SectionWriter(output, createHeader(instanceId));
+        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES)
+                .putInt(dimension)
+                .putInt(subtreeCount)
+                .array());
+    }
+
+    /** Writes a whole shard of at least one subtree. Does not flush or close {@code output}. */
     public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
             throws IOException {
-        int dimension = subtrees.getFirst().rows().getDimension();
-        SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
-        long contentKey = subtrees.stream()
-                .mapToLong(subtree -> Buffers.wrap(subtree.root().hash()).getLong())
-                .reduce(0, Hashes::combine);
-        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES + Long.BYTES)
-                .putInt(dimension)
-                .putInt(subtrees.size())
-                .putLong(contentKey)
-                .array());
-        writer.extendSalt(contentKey);
-        List<SubtreeSummary> summaries = new ArrayList<>();
-        long rowChecksum = 0;
+        ShardWriter writer =
+                new ShardWriter(output, instanceId, subtrees.getFirst().rows().getDimension(), subtrees.size());
         for (Subtree subtree : subtrees) {
-            SubtreeEncoder encoder = new SubtreeEncoder(subtree);
-            ShardNode root = encoder.getRoot();
-            RowFormat format = RowFormat.ofSubtree(root);
-            writer.writeFrame(root.toBytes());
-            writer.writeRecords(
-                    format.getRecordSize(),
-                    root.rowCount(),
-                    (row, bytes, offset) -> format.encodeRow(subtree.rows(), row, bytes, offset));
-            writer.writeBytes(encoder.getCodes());
-            writer.writeFrame(encodeProjectedCodes(root, subtree.rows()));
-            ByteArrayOutputStream splitters = new ByteArrayOutputStream();
-            appendSplitters(subtree.root(), splitters);
-            writer.writeFrame(splitters.toByteArray());
-            summaries.add(SubtreeSummary.summarizeSubtree(root, subtree.root().hash()));
-            rowChecksum += encoder.getRowChecksum();
+            writer.writeSubtree(subtree);
         }
+        return writer.writeSummary();
+    }
+
+    /**
+     * Writes a frame with an int64 hash of the content, which salts the later checksums: an open shard that is overwritten
+     * with another valid shard then fails them. There follow a frame of {@link ShardNode}s, the {@link RowFormat} records,
+     * the {@link LeafCodes} and a frame with the inner nodes' splitters in depth-first order.
+     */
+    public void writeSubtree(Subtree subtree) throws IOException {
+        byte[] contentKey = Arrays.copyOf(subtree.root().hash(), Long.BYTES);
+        writer.writeFrame(contentKey);
+        writer.extendSalt(Buffers.wrap(contentKey).getLong());
+        SubtreeEncoder encoder = new SubtreeEncoder(subtree);
+        ShardNode root = encoder.getRoot();
+        RowFormat format = RowFormat.ofSubtree(root);
+        writer.writeFrame(root.toBytes());
+        writer.writeRecords(
+                format.getRecordSize(),
+                root.rowCount(),
+                (row, bytes, offset) -> format.encodeRow(subtree.rows(), row, bytes, offset));
+        writer.writeBytes(encoder.getCodes());
+        writer.writeFrame(encodeProjectedCodes(root, subtree.rows()));
+        ByteArrayOutputStream splitters = new ByteArrayOutputStream();
+        appendSplitters(subtree.root(), splitters);
+        writer.writeFrame(splitters.toByteArray());
+        summaries.add(SubtreeSummary.summarizeSubtree(root, subtree.root().hash()));
+        rowChecksum += encoder.getRowChecksum();
+    }
+
+    /** Ends the file with a frame that holds the returned summary. */
+    public ShardSummary writeSummary() throws IOException {
         ShardSummary summary = ShardSummary.create(summaries, rowChecksum);
         writer.writeFrame(summary.toBytes());
         return summary;
     }
 
     static FileHeader createHeader(String instanceId) {
-        return new FileHeader(FORMAT_NAME, VERSION_PROJECTED_CODES, instanceId);
+        return new FileHeader(FORMAT_NAME, VERSION_SUBTREE_KEYS, instanceId);
     }
 
     private static byte[] encodeProjectedCodes(ShardNode root, RowBlock rows) {

@@ -54,11 +54,7 @@ public final class Level {
 
     /** Gives each row whose label this level splits the label of its child. {@code labels[i]} belongs to row i. */
     public void advanceLabels(RowBlock rows, int[] labels) {
-        int[] parents = new int[rows.getRowCount()];
-        for (int row = 0; row < parents.length; row++) {
-            parents[row] = getParentIndex(labels[row]);
-        }
-        RowGroups groups = RowGroups.sort(parents, parentLabels.length, 0);
+        RowGroups groups = RowGroups.sort(findParents(labels, rows.getRowCount()), parentLabels.length, 0);
         int[] rowIndexes = groups.getRowIndexes();
         int[] childIndexes = new int[rowIndexes.length];
         for (int parent = 0; parent < parentLabels.length; parent++) {
@@ -66,10 +62,23 @@ public final class Level {
             int end = groups.getStart(parent + 1);
             if (start < end) {
                 splitters.get(parent).assignRows(rows, rowIndexes, start, end, childIndexes);
+                storeLabels(firstChildLabels[parent], childIndexes, rowIndexes, start, end, labels);
             }
-            for (int index = start; index < end; index++) {
-                labels[rowIndexes[index]] = firstChildLabels[parent] + childIndexes[index];
-            }
+        }
+    }
+
+    private int[] findParents(int[] labels, int rowCount) {
+        int[] parents = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            parents[row] = getParentIndex(labels[row]);
+        }
+        return parents;
+    }
+
+    private static void storeLabels(
+            int firstLabel, int[] childIndexes, int[] rowIndexes, int start, int end, int[] labels) {
+        for (int index = start; index < end; index++) {
+            labels[rowIndexes[index]] = firstLabel + childIndexes[index];
         }
     }
 

@@ -1,6 +1,5 @@
 package org.gngtree.core.tree;
 
-import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
@@ -31,14 +30,7 @@ final class RowPartitioner {
      * @return the first row of each group, followed by the end of the last group
      */
     int[] partition(int firstRow, int[] groups, int groupCount) {
-        int[] starts = new int[groupCount + 1];
-        starts[0] = firstRow;
-        for (int group : groups) {
-            starts[group + 1]++;
-        }
-        for (int group = 0; group < groupCount; group++) {
-            starts[group + 1] += starts[group];
-        }
+        int[] starts = RowGroups.computeStarts(groups, groupCount, firstRow);
         int[] heads = starts.clone();
         for (int misplacedCount = groups.length; misplacedCount > 0; ) {
             for (int group = 0; group < groupCount; group++) {
@@ -71,20 +63,28 @@ final class RowPartitioner {
     /** Sorts the {@code spec.rowCount()} rows from {@code firstRow} by id, with a radix sort of their indexes. */
     void sortById(int firstRow, NodeSpec spec) {
         int rowCount = (int) spec.rowCount();
-        int[] order = IntStream.range(firstRow, firstRow + rowCount).toArray();
+        int[] order = RowGroups.createRange(firstRow, rowCount);
         int[] digits = new int[rowCount];
         int bitCount = Long.SIZE - Long.numberOfLeadingZeros(spec.maxId() - spec.minId());
         for (int shift = 0; shift < bitCount; shift += RADIX_BITS) {
-            for (int index = 0; index < rowCount; index++) {
-                digits[index] = (int) ((ids[order[index]] - spec.minId()) >>> shift) & (RADIX - 1);
-            }
-            int[] sorted = RowGroups.sort(digits, RADIX, 0).getRowIndexes();
-            for (int index = 0; index < rowCount; index++) {
-                sorted[index] = order[sorted[index]];
-            }
-            order = sorted;
+            extractDigits(order, spec.minId(), shift, digits);
+            order = selectEntries(order, RowGroups.sort(digits, RADIX, 0).getRowIndexes());
         }
         permute(firstRow, order);
+    }
+
+    private void extractDigits(int[] order, long minId, int shift, int[] digits) {
+        for (int index = 0; index < order.length; index++) {
+            digits[index] = (int) ((ids[order[index]] - minId) >>> shift) & (RADIX - 1);
+        }
+    }
+
+    /** Replaces each of {@code indexes} with the entry at that index, and returns the array. */
+    private static int[] selectEntries(int[] entries, int[] indexes) {
+        for (int position = 0; position < indexes.length; position++) {
+            indexes[position] = entries[indexes[position]];
+        }
+        return indexes;
     }
 
     /** Moves row {@code sources[i]} to {@code firstRow + i} by following cycles, and overwrites {@code sources}. */

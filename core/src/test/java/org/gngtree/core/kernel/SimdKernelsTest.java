@@ -44,8 +44,12 @@ class SimdKernelsTest {
             for (int centre = 0; centre < centres.getCentreCount(); centre++) {
                 results.add(Float.floatToRawIntBits(distances[offset + centre]));
             }
-            results.add(kernels.findMinimumKey(distances, offset, centres.getCentreCount(), -1));
-            results.add(kernels.findMinimumKey(distances, offset, centres.getCentreCount(), results.getLast()));
+        }
+        int[] keys = new int[KernelSet.GROUP_SIZE];
+        Arrays.fill(keys, -1);
+        for (int rank = 0; rank < 2; rank++) {
+            kernels.findMinimumKeys(distances, centres.getCentreCount(), keys.clone(), keys, 0);
+            Arrays.stream(keys).forEach(results::add);
         }
         return results;
     }
