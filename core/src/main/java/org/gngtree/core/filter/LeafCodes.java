@@ -17,9 +17,9 @@ public final class LeafCodes {
     /** The rows per block, which is also the number of bits in a row mask. */
     public static final int BLOCK_ROW_COUNT = Long.SIZE;
 
-    static final int CODE_BITS = 4;
-    static final int CELL_COUNT = 1 << CODE_BITS;
-    static final int CODE_MASK = CELL_COUNT - 1;
+    public static final int CODE_BITS = 4;
+    public static final int CELL_COUNT = 1 << CODE_BITS;
+    public static final int CODE_MASK = CELL_COUNT - 1;
 
     /** Slightly below the cell count, so that the upper bound falls in the last cell without a clamp. */
     private static final double GRID_EXTENT = CELL_COUNT - 0x1p-20;
@@ -28,6 +28,21 @@ public final class LeafCodes {
 
     public static int getBytesPerRow(int dimension) {
         return Math.ceilDiv(dimension, 2);
+    }
+
+    /** Returns the offset of a row's first byte in the codes of its leaf. */
+    public static int locateRow(int row, int dimension) {
+        return (row & -BLOCK_ROW_COUNT) * getBytesPerRow(dimension) + (row & (BLOCK_ROW_COUNT - 1));
+    }
+
+    /** Returns the distance between the bytes of a row in a leaf of {@code rowCount} rows. */
+    public static int getStride(int row, int rowCount) {
+        return Math.min(BLOCK_ROW_COUNT, rowCount - (row & -BLOCK_ROW_COUNT));
+    }
+
+    /** Returns one code of the row whose first byte is {@code codes[offset]}. */
+    public static int getCode(byte[] codes, int offset, int stride, int axis) {
+        return (codes[offset + (axis >> 1) * stride] >> ((axis & 1) * CODE_BITS)) & CODE_MASK;
     }
 
     /** Returns the mask of the first {@code rowCount} rows of a block, for 1 to 64 rows. */
@@ -68,9 +83,8 @@ public final class LeafCodes {
             int groupSize = Math.min(Long.BYTES, rowCount - row);
             FilterKernels.SELECTED.packCodes(
                     rows.getValues(), (firstRow + row) * dimension, groupSize, origins, scales, packedCodes);
-            int blockStart = row - row % BLOCK_ROW_COUNT;
-            int stride = Math.min(BLOCK_ROW_COUNT, rowCount - blockStart);
-            int offset = codeOffset + blockStart * pairCount + row - blockStart;
+            int stride = getStride(row, rowCount);
+            int offset = codeOffset + locateRow(row, dimension);
             for (int pair = 0; pair < pairCount; pair++, offset += stride) {
                 long codePairs = packedCodes[2 * pair] | (packedCodes[2 * pair + 1] << CODE_BITS);
                 if (groupSize == Long.BYTES) {

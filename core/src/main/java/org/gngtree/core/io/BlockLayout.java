@@ -20,7 +20,7 @@ public record BlockLayout(long position, int recordSize, int recordCount, long s
         return getBlockRecordCount() * recordSize + Integer.BYTES;
     }
 
-    long getEndPosition() {
+    public long getEndPosition() {
         return position
                 + (long) recordCount * recordSize
                 + (long) Math.ceilDiv(recordCount, getBlockRecordCount()) * Integer.BYTES;

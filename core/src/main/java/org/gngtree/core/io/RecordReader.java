@@ -43,8 +43,8 @@ public final class RecordReader {
         verifiedBlock = -1;
         long endPosition = layout.position() + (long) Math.ceilDiv(endRecord, blockRecordCount) * blockSize;
         int size = Math.toIntExact(Math.min(endPosition, layout.getEndPosition()) - loadedPosition);
-        if (size > bytes.length) {
-            bytes = new byte[Math.max(size, Math.min(2 * bytes.length, MAX_READ_SIZE))];
+        if (size + Long.BYTES > bytes.length) {
+            bytes = new byte[Math.max(size, Math.min(2 * bytes.length, MAX_READ_SIZE)) + Long.BYTES];
             buffer = Buffers.wrap(bytes);
         }
         source.readFully(loadedPosition, buffer.clear().limit(size));
@@ -66,7 +66,7 @@ public final class RecordReader {
         return blockOffset + (record - firstLoadedRecord - block * blockRecordCount) * recordSize;
     }
 
-    /** Returns the bytes of the last load. Only located records are verified. */
+    /** Returns the bytes of the last load and at least eight more. Only located records are verified. */
     public byte[] getBytes() {
         return bytes;
     }

@@ -13,7 +13,9 @@ public final class SectionReader {
     private static final int MAX_READ_SIZE = 256 * 1024;
 
     private final ByteSource source;
-    private final long fileSize;
+    /** The size of the file, without a footer that has been read. */
+    private long fileSize;
+
     private long salt;
     private long position;
 
@@ -51,6 +53,23 @@ public final class SectionReader {
             throw new CorruptDataException("frame at position " + framePosition + " fails its checksum");
         }
         return payload;
+    }
+
+    /** Returns the verified payload of the file's last frame. Call this before {@link #extendSalt}. */
+    public byte[] readFooter(int payloadSize) throws IOException {
+        long resumePosition = position;
+        skipBytes((long) SectionWriter.FRAME_PREFIX_SIZE + payloadSize + Integer.BYTES);
+        long footerPosition = fileSize - (position - resumePosition);
+        position = footerPosition;
+        byte[] payload = readFrame();
+        checkEndOfFile();
+        fileSize = footerPosition;
+        position = resumePosition;
+        return payload;
+    }
+
+    public long getSalt() {
+        return salt;
     }
 
     /** Skips the next frame and returns the size of its payload. */

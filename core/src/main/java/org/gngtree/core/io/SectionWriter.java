@@ -12,14 +12,21 @@ public final class SectionWriter {
     private static final int WRITE_SIZE = 128 * 1024;
 
     private final OutputStream output;
+    private final long headerSalt;
+    private byte[] recordBytes = {};
     private long salt;
     private long position;
 
     /** Writes the header. The caller flushes and closes {@code output}. */
     public SectionWriter(OutputStream output, FileHeader header) throws IOException {
         this.output = output;
-        this.salt = header.computeSalt();
+        this.headerSalt = header.computeSalt();
+        this.salt = headerSalt;
         writeBytes(header.toBytes());
+    }
+
+    public long getPosition() {
+        return position;
     }
 
     /** Binds all later checksums to {@code key}, for files whose instance id does not determine their content. */
@@ -38,13 +45,23 @@ public final class SectionWriter {
         writeBytes(Buffers.allocate(Integer.BYTES).putInt(checksum).array());
     }
 
+    /** Ends the file with a frame that {@link SectionReader#readFooter} reads first, so it has the header's salt. */
+    public void writeFooter(byte[] payload) throws IOException {
+        salt = headerSalt;
+        writeFrame(payload);
+    }
+
     /** Writes a {@link BlockLayout} section, calling {@code encoder} for each record in ascending order. */
     public void writeRecords(int recordSize, int recordCount, RecordEncoder encoder) throws IOException {
         BlockLayout layout = new BlockLayout(position, recordSize, recordCount, salt);
         int blockRecordCount = layout.getBlockRecordCount();
         int blockSize = layout.getBlockSize();
         long sectionSize = layout.getEndPosition() - position;
-        byte[] bytes = new byte[(int) Math.min(sectionSize, WRITE_SIZE + blockSize)];
+        int capacity = (int) Math.min(sectionSize, WRITE_SIZE + blockSize) + Long.BYTES;
+        if (recordBytes.length < capacity) {
+            recordBytes = new byte[capacity];
+        }
+        byte[] bytes = recordBytes;
         ByteBuffer buffer = Buffers.wrap(bytes);
         int offset = 0;
         for (int record = 0; record < recordCount; ) {
@@ -78,7 +95,7 @@ public final class SectionWriter {
     /** Serializes records. */
     @FunctionalInterface
     public interface RecordEncoder {
-        /** Stores one record at {@code offset} of {@code destination}. */
+        /** Stores one record at {@code offset} of {@code destination}. It may overwrite the next eight bytes too. */
         void encodeRecord(int record, byte[] destination, int offset);
     }
 }

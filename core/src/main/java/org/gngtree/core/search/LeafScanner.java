@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.io.RecordReader;
+import org.gngtree.core.shard.LeafRows;
 import org.gngtree.core.shard.RepeatedRow;
 import org.gngtree.core.shard.ShardNode;
 import org.gngtree.core.shard.StoredSubtree;
@@ -49,9 +50,9 @@ final class LeafScanner {
     boolean scanLeaf(StoredSubtree subtree, ShardNode leaf, double lowerBound) throws IOException {
         excludeRepeatedRow(leaf);
         double limit = collector.getDistanceLimit();
+        StoredSubtree.CodeSlice slice = subtree.loadCodes(leaf, codeSlice);
+        codeSlice = slice;
         if (limit < Double.POSITIVE_INFINITY) {
-            StoredSubtree.CodeSlice slice = subtree.loadCodes(leaf, codeSlice);
-            codeSlice = slice;
             filter.filterLeaf(leaf.region(), limit, slice.codes(), slice.offset(), leaf.rowCount(), masks);
         }
         int candidateCount = 0;
@@ -61,7 +62,9 @@ final class LeafScanner {
                 candidates[candidateCount++] = firstRow + Long.numberOfTrailingZeros(mask);
             }
         }
-        offerCandidates(subtree, leaf, lowerBound, candidateCount);
+        if (candidateCount > 0) {
+            offerCandidates(subtree.openRows(leaf, slice), leaf, lowerBound, candidateCount);
+        }
         return candidateCount > 0;
     }
 
@@ -75,17 +78,17 @@ final class LeafScanner {
         }
     }
 
-    private void offerCandidates(StoredSubtree subtree, ShardNode leaf, double lowerBound, int candidateCount)
+    private void offerCandidates(LeafRows rows, ShardNode leaf, double lowerBound, int candidateCount)
             throws IOException {
         int loadedEnd = 0;
         for (int index = 0; index < candidateCount; index++) {
             int row = candidates[index];
             if (row >= loadedEnd) {
-                loadedEnd = findReadEnd(subtree, index, candidateCount);
-                subtree.loadRows(reader, row, loadedEnd);
+                loadedEnd = findReadEnd(rows, index, candidateCount);
+                rows.loadRows(reader, row, loadedEnd);
                 counts.countRead(loadedEnd - row);
             }
-            long id = subtree.decodeRow(reader, row, rowValues);
+            long id = rows.decodeRow(reader, row, rowValues);
             counts.countComparison();
             collector.offerHit(id, shape.measureRow(rowValues, 0));
             // Ids ascend within a leaf, so all later rows have ids above this one.
@@ -95,9 +98,9 @@ final class LeafScanner {
         }
     }
 
-    private int findReadEnd(StoredSubtree subtree, int firstIndex, int candidateCount) {
-        int maxGapRowCount = MAX_GAP_BYTES / subtree.getRowSize();
-        int maxEndRow = candidates[firstIndex] + subtree.getMaxLoadCount();
+    private int findReadEnd(LeafRows rows, int firstIndex, int candidateCount) {
+        int maxGapRowCount = MAX_GAP_BYTES / rows.getRowSize();
+        int maxEndRow = candidates[firstIndex] + rows.getMaxLoadCount();
         int endRow = candidates[firstIndex] + 1;
         for (int index = firstIndex + 1;
                 index < candidateCount && candidates[index] - endRow <= maxGapRowCount && candidates[index] < maxEndRow;

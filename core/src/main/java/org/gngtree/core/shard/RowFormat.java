@@ -1,37 +1,56 @@
 package org.gngtree.core.shard;
 
-import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.io.FloatCodec;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.gngtree.core.filter.LeafCodes;
 
 /**
- * The record of one row in a shard: its float32 values, then its id minus the subtree's minimum id, in as few
- * little-endian bytes as the subtree's id range needs.
+ * The fixed-size record of a row in one leaf. It starts with the id minus the leaf's minimum id, in as few little-endian
+ * bytes as the leaf's id range needs. The values follow, raw or packed.
+ *
+ * <p>A value's 4-bit code confines it to one cell of the leaf's hyperbox, and the bit patterns of the floats in a cell are
+ * consecutive integers. A packed value is its offset from the first of them, in as many bits as the cell needs, which is
+ * about 21 instead of 32. A leaf's records are packed if and only if they are smaller than raw ones.
  */
-record RowFormat(int dimension, long minId, int idSize) {
-    static RowFormat ofSubtree(ShardNode root) {
-        int idBits = Long.SIZE - Long.numberOfLeadingZeros(root.maxId() - root.minId());
-        return new RowFormat(root.region().centre().length, root.minId(), Math.ceilDiv(idBits, Byte.SIZE));
+final class RowFormat {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** Widens a cell by this fraction of the box, four times the distance from a boundary of the codes' grid. */
+    private static final double CELL_MARGIN = 0x1p-22;
+
+    private RowFormat() {}
+
+    /** Returns the size of the id field, which is at least 1 so that no record is empty. */
+    static int getIdSize(ShardNode leaf) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros((leaf.maxId() - leaf.minId()) | 1), Byte.SIZE);
     }
 
-    int getRecordSize() {
-        return dimension * Float.BYTES + idSize;
+    static int getRawRecordSize(ShardNode leaf) {
+        return getIdSize(leaf) + leaf.region().centre().length * Float.BYTES;
     }
 
-    void encodeRow(RowBlock rows, int row, byte[] destination, int offset) {
-        FloatCodec.encodeFloats(rows.getValues(), row * dimension, destination, offset, dimension);
-        long idOffset = rows.getIds()[row] - minId;
-        for (int index = 0; index < idSize; index++) {
-            destination[offset + dimension * Float.BYTES + index] = (byte) (idOffset >>> (index * Byte.SIZE));
-        }
+    /**
+     * Returns the smallest bit pattern of a cell in the high half, and the bit count of an offset from it in the low half.
+     * A cell that holds both signs needs all 32 bits.
+     */
+    static long describeCell(float lower, float upper, int code) {
+        double width = (double) upper - lower;
+        double margin = width * CELL_MARGIN;
+        double cellWidth = width / LeafCodes.CELL_COUNT;
+        // Subtraction keeps the sign of a zero bound on an axis of zero width.
+        int firstBits = Float.floatToRawIntBits((float) (lower - (margin - code * cellWidth)));
+        int lastBits = Float.floatToRawIntBits((float) (upper - ((LeafCodes.CODE_MASK - code) * cellWidth - margin)));
+        int span = Math.abs(lastBits - firstBits) | ((firstBits ^ lastBits) >> (Integer.SIZE - 1));
+        return ((long) Math.min(firstBits, lastBits) << Integer.SIZE)
+                | (Integer.SIZE - Integer.numberOfLeadingZeros(span));
     }
 
-    /** Copies the record's values to {@code values} and returns its id. */
-    long decodeRow(byte[] source, int offset, float[] values) {
-        FloatCodec.decodeFloats(source, offset, values, 0, dimension);
-        long idOffset = 0;
-        for (int index = 0; index < idSize; index++) {
-            idOffset |= Byte.toUnsignedLong(source[offset + dimension * Float.BYTES + index]) << (index * Byte.SIZE);
-        }
-        return minId + idOffset;
+    static int getFirstBits(long cell) {
+        return (int) (cell >>> Integer.SIZE);
+    }
+
+    static int getBitCount(long cell) {
+        return (int) cell;
     }
 }

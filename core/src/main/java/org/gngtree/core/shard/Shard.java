@@ -51,10 +51,11 @@ public final class Shard implements Closeable {
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
         int subtreeCount = shape.getInt();
+        ByteBuffer rowSectionSizes = Buffers.wrap(reader.readFooter(subtreeCount * Long.BYTES));
         List<StoredSubtree> subtrees = new ArrayList<>();
         while (subtrees.size() < subtreeCount) {
             reader.extendSalt(Buffers.wrap(reader.readFrame()).getLong());
-            subtrees.add(new StoredSubtree(source, reader, dimension, residentCodes));
+            subtrees.add(new StoredSubtree(source, reader, rowSectionSizes.getLong(), dimension, residentCodes));
             splitterHandler.consumeFrame(reader);
         }
         ShardSummary summary = ShardSummary.fromBytes(reader.readFrame());

@@ -31,7 +31,7 @@ public record ShardNode(
     private static final int SCALAR_SIZE = 3 + 2 * Integer.BYTES + 2 * Long.BYTES + Double.BYTES;
 
     /** The heap size of a node's objects without the contents of their arrays. */
-    private static final int OBJECT_OVERHEAD_BYTES = 160;
+    private static final int OBJECT_OVERHEAD_BYTES = 208;
 
     public boolean isLeaf() {
         return children.isEmpty();

@@ -1,8 +1,4 @@
 package org.gngtree.core.shard;
-import org.gngtree.core.filter.ProjectionTrainer;
-import org.gngtree.core.filter.Projection;
-import org.gngtree.core.filter.ProjectedCodes;
-import org.gngtree.core.data.RowBlock;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,6 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.filter.ProjectedCodes;
+import org.gngtree.core.filter.Projection;
+import org.gngtree.core.filter.ProjectionTrainer;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
@@ -20,9 +20,11 @@ import org.gngtree.core.tree.TreeNode;
 /** Writes shard files. The same subtrees give the same bytes at every vector width. */
 public final class ShardWriter {
     private static final String FORMAT_NAME = "shard";
-    private static final int VERSION_SUBTREE_KEYS = 3;
+    private static final int VERSION_PACKED_ROWS = 3;
 
     private final SectionWriter writer;
+    private final RowEncoder rowEncoder;
+    private final byte[] rowSectionSizes;
     private final List<SubtreeSummary> summaries = new ArrayList<>();
     private long rowChecksum;
 
@@ -32,6 +34,8 @@ public final class ShardWriter {
      */
     public ShardWriter(OutputStream output, String instanceId, int dimension, int subtreeCount) throws IOException {
         writer = new SectionWriter(output, createHeader(instanceId));
+        rowEncoder = new RowEncoder(writer, dimension);
+        rowSectionSizes = new byte[subtreeCount * Long.BYTES];
         writer.writeFrame(Buffers.allocate(2 * Integer.BYTES)
                 .putInt(dimension)
                 .putInt(subtreeCount)
@@ -51,21 +55,20 @@ public final class ShardWriter {
 
     /**
      * Writes a frame with an int64 hash of the content, which salts the later checksums: an open shard that is overwritten
-     * with another valid shard then fails them. There follow a frame of {@link ShardNode}s, the {@link RowFormat} records,
-     * the {@link LeafCodes} and a frame with the inner nodes' splitters in depth-first order.
+     * with another valid shard then fails them. There follow the {@link RowFormat} records of each leaf, a frame of
+     * {@link ShardNode}s, a frame with each leaf's int32 record size, the {@link LeafCodes}, a frame with the {@link
+     * ProjectedCodes}, which may be empty, and a frame with the inner nodes' splitters in depth-first order.
      */
     public void writeSubtree(Subtree subtree) throws IOException {
         byte[] contentKey = Arrays.copyOf(subtree.root().hash(), Long.BYTES);
         writer.writeFrame(contentKey);
         writer.extendSalt(Buffers.wrap(contentKey).getLong());
-        SubtreeEncoder encoder = new SubtreeEncoder(subtree);
+        long rowPosition = writer.getPosition();
+        SubtreeEncoder encoder = new SubtreeEncoder(subtree, rowEncoder);
+        Buffers.wrap(rowSectionSizes).putLong(summaries.size() * Long.BYTES, writer.getPosition() - rowPosition);
         ShardNode root = encoder.getRoot();
-        RowFormat format = RowFormat.ofSubtree(root);
         writer.writeFrame(root.toBytes());
-        writer.writeRecords(
-                format.getRecordSize(),
-                root.rowCount(),
-                (row, bytes, offset) -> format.encodeRow(subtree.rows(), row, bytes, offset));
+        writer.writeFrame(encoder.getRecordSizes());
         writer.writeBytes(encoder.getCodes());
         writer.writeFrame(encodeProjectedCodes(root, subtree.rows()));
         ByteArrayOutputStream splitters = new ByteArrayOutputStream();
@@ -75,15 +78,16 @@ public final class ShardWriter {
         rowChecksum += encoder.getRowChecksum();
     }
 
-    /** Ends the file with a frame that holds the returned summary. */
+    /** Ends the file with a frame that holds the returned summary, and a footer with the int64 size of each subtree's records. */
     public ShardSummary writeSummary() throws IOException {
         ShardSummary summary = ShardSummary.create(summaries, rowChecksum);
         writer.writeFrame(summary.toBytes());
+        writer.writeFooter(rowSectionSizes);
         return summary;
     }
 
     static FileHeader createHeader(String instanceId) {
-        return new FileHeader(FORMAT_NAME, VERSION_SUBTREE_KEYS, instanceId);
+        return new FileHeader(FORMAT_NAME, VERSION_PACKED_ROWS, instanceId);
     }
 
     private static byte[] encodeProjectedCodes(ShardNode root, RowBlock rows) {

@@ -1,14 +1,16 @@
 package org.gngtree.core.shard;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.Checksums;
-import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
 import org.jspecify.annotations.Nullable;
 
@@ -16,27 +18,34 @@ import org.jspecify.annotations.Nullable;
 public final class StoredSubtree {
     private final ByteSource source;
     private final ShardNode root;
-    private final RowFormat rowFormat;
-    private final BlockLayout rowLayout;
+    private final int[] leafStarts;
+    private final BlockLayout[] rowLayouts;
     private final int codeBytesPerRow;
     private final long codePosition;
     private final byte @Nullable [] residentCodes;
     private final List<ShardNode> leaves;
     private final @Nullable ProjectedCodes projectedCodes;
 
-    /** Reads the node frame at the position of {@code reader}, and leaves it at the splitter frame. */
-    StoredSubtree(ByteSource source, SectionReader reader, int dimension, boolean loadCodes) throws IOException {
+    /** Reads the sections from the records, where {@code reader} is, and leaves it at the splitter frame. */
+    StoredSubtree(ByteSource source, SectionReader reader, long rowSectionSize, int dimension, boolean loadCodes)
+            throws IOException {
         this.source = source;
+        long rowPosition = reader.skipBytes(rowSectionSize);
         root = ShardNode.fromBytes(reader.readFrame(), dimension);
-        rowFormat = RowFormat.ofSubtree(root);
-        rowLayout = reader.skipRecords(rowFormat.getRecordSize(), root.rowCount());
+        leaves = root.listLeaves();
+        leafStarts = root.listLeafStarts();
+        ByteBuffer recordSizes = Buffers.wrap(reader.readFrame());
+        rowLayouts = new BlockLayout[leaves.size()];
+        for (int leaf = 0; leaf < rowLayouts.length; leaf++) {
+            rowLayouts[leaf] = new BlockLayout(
+                    rowPosition, recordSizes.getInt(), leaves.get(leaf).rowCount(), reader.getSalt());
+            rowPosition = rowLayouts[leaf].getEndPosition();
+        }
         codeBytesPerRow = LeafCodes.getBytesPerRow(dimension);
         codePosition = reader.skipBytes(getCodeSize(root));
-        leaves = root.listLeaves();
         byte[] projectedBytes = reader.readFrame();
-        projectedCodes = projectedBytes.length == 0
-                ? null
-                : new ProjectedCodes(projectedBytes, root.region(), root.listLeafStarts());
+        projectedCodes =
+                projectedBytes.length == 0 ? null : new ProjectedCodes(projectedBytes, root.region(), leafStarts);
         residentCodes = loadCodes ? readAllCodes() : null;
     }
 
@@ -73,29 +82,13 @@ public final class StoredSubtree {
         return slice;
     }
 
-    /** Returns the size of a row in the file, without its share of a checksum. */
-    public int getRowSize() {
-        return rowFormat.getRecordSize();
-    }
-
-    /** Returns the largest number of rows that one call of {@link #loadRows} should request. */
-    public int getMaxLoadCount() {
-        return RecordReader.getMaxLoadCount(rowLayout);
-    }
-
-    /** Reads the rows from {@code firstRow} to {@code endRow}, exclusive, into {@code reader} with one read. */
-    public void loadRows(RecordReader reader, int firstRow, int endRow) throws IOException {
-        reader.loadRecords(source, rowLayout, firstRow, endRow);
-    }
-
-    /** Verifies a loaded row, copies it to {@code values} and returns its id. */
-    public long decodeRow(RecordReader reader, int row, float[] values) throws CorruptDataException {
-        int offset = reader.locateRecord(row);
-        return rowFormat.decodeRow(reader.getBytes(), offset, values);
+    /** Returns the rows of {@code leaf}, given the result of {@link #loadCodes} for it. */
+    public LeafRows openRows(ShardNode leaf, CodeSlice codes) {
+        return new LeafRows(source, leaf, rowLayouts[Arrays.binarySearch(leafStarts, leaf.firstRow())], codes);
     }
 
     long getMemoryBytes() {
-        long nodeBytes = ShardNode.estimateNodeBytes(rowFormat.dimension());
+        long nodeBytes = ShardNode.estimateNodeBytes(root.region().centre().length);
         return (residentCodes == null ? 0 : residentCodes.length)
                 + (projectedCodes == null ? 0 : projectedCodes.getMemoryBytes())
                 + root.streamNodes()

@@ -1,7 +1,10 @@
 package org.gngtree.core.shard;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.filter.Region;
@@ -9,14 +12,19 @@ import org.gngtree.core.io.Checksums;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
-/** Derives what search needs from a {@link Subtree}: balls, id ranges, repeated rows and codes. */
+/** Derives what search needs from a {@link Subtree}: balls, id ranges, repeated rows and codes. Writes each leaf's rows on the way. */
 final class SubtreeEncoder {
     private final RowBlock rows;
+    private final RowEncoder rowEncoder;
+    private final byte[] recordSizes;
     private final byte[] codes;
     private final ShardNode root;
+    private int leafCount;
     private long rowChecksum;
 
-    SubtreeEncoder(Subtree subtree) {
+    SubtreeEncoder(Subtree subtree, RowEncoder rowEncoder) throws IOException {
+        this.rowEncoder = rowEncoder;
+        recordSizes = new byte[subtree.root().getLeaves().size() * Integer.BYTES];
         rows = subtree.rows();
         codes = new byte[rows.getRowCount() * LeafCodes.getBytesPerRow(rows.getDimension())];
         root = encodeNode(subtree.root());
@@ -31,23 +39,28 @@ final class SubtreeEncoder {
         return codes;
     }
 
+    /** Returns the int32 record size of each leaf. */
+    byte[] getRecordSizes() {
+        return recordSizes;
+    }
+
     long getRowChecksum() {
         return rowChecksum;
     }
 
-    private ShardNode encodeNode(TreeNode node) {
+    private ShardNode encodeNode(TreeNode node) throws IOException {
         return node.isLeaf() ? encodeLeaf(node) : encodeInnerNode(node);
     }
 
     /** Makes all passes over a leaf's rows together, while they are in the cache. */
-    private ShardNode encodeLeaf(TreeNode leaf) {
+    private ShardNode encodeLeaf(TreeNode leaf) throws IOException {
         int firstRow = leaf.firstRow();
         int rowCount = leaf.rowCount();
         int bytesPerRow = LeafCodes.getBytesPerRow(rows.getDimension());
         Region region = Region.encloseRows(rows, firstRow, rowCount, leaf.box());
         LeafCodes.encodeRows(rows, firstRow, rowCount, leaf.box(), codes, firstRow * bytesPerRow);
         rowChecksum += RowChecksum.sumRows(rows, firstRow, rowCount);
-        return new ShardNode(
+        ShardNode node = new ShardNode(
                 leaf.childIndex(),
                 firstRow,
                 rowCount,
@@ -57,11 +70,16 @@ final class SubtreeEncoder {
                 Checksums.computeCrc(codes, firstRow * bytesPerRow, rowCount * bytesPerRow),
                 RepeatedRow.find(rows, firstRow, rowCount),
                 List.of());
+        int recordSize = rowEncoder.writeRows(rows, node, codes, firstRow * bytesPerRow);
+        Buffers.wrap(recordSizes).putInt(leafCount++ * Integer.BYTES, recordSize);
+        return node;
     }
 
-    private ShardNode encodeInnerNode(TreeNode node) {
-        List<ShardNode> children =
-                node.children().stream().map(this::encodeNode).toList();
+    private ShardNode encodeInnerNode(TreeNode node) throws IOException {
+        List<ShardNode> children = new ArrayList<>();
+        for (TreeNode child : node.children()) {
+            children.add(encodeNode(child));
+        }
         double[] sums = new double[rows.getDimension()];
         long minId = Long.MAX_VALUE;
         long maxId = Long.MIN_VALUE;

@@ -105,7 +105,8 @@ final class SubtreeVerifier {
             reporter.accept("leaf %s has %d rows, above the leaf size %d"
                     .formatted(path, rowCount, upperTree.getParameters().leafSize()));
         }
-        readLeafRows(leaf);
+        StoredSubtree.CodeSlice codes = subtree.loadCodes(leaf, null);
+        readLeafRows(leaf, subtree.openRows(leaf, codes));
         long[] ids = leafRows.getIds();
         if (IntStream.range(1, rowCount).anyMatch(row -> ids[row] <= ids[row - 1])) {
             reporter.accept("the ids of leaf " + path + " do not ascend");
@@ -113,7 +114,7 @@ final class SubtreeVerifier {
         Hyperbox rowBox = Hyperbox.ofRows(leafRows, 0, rowCount);
         enclosingBounds.forEach(bounds -> checkBounds(bounds, rowBox, path));
         assignments.forEach(assignment -> checkAssignment(assignment, path));
-        checkCodes(leaf, path);
+        checkCodes(leaf, codes, path);
         ProjectedCodes projectedCodes = subtree.getProjectedCodes();
         if (projectedCodes != null && !projectedCodes.matchesLeaf(leafIndex++, leafRows)) {
             reporter.accept("the projected codes of leaf " + path + " differ from its rows");
@@ -125,15 +126,15 @@ final class SubtreeVerifier {
         return TreeHash.hashLeaf(leafRows, 0, rowCount, leaf.region().box());
     }
 
-    private void readLeafRows(ShardNode leaf) throws IOException {
+    private void readLeafRows(ShardNode leaf, LeafRows rows) throws IOException {
         leafRows.clear();
         float[] values = new float[leafRows.getDimension()];
         int endRow = leaf.firstRow() + leaf.rowCount();
         for (int row = leaf.firstRow(); row < endRow; ) {
-            int loadEnd = row + Math.min(endRow - row, subtree.getMaxLoadCount());
-            subtree.loadRows(reader, row, loadEnd);
+            int loadEnd = row + Math.min(endRow - row, rows.getMaxLoadCount());
+            rows.loadRows(reader, row, loadEnd);
             for (; row < loadEnd; row++) {
-                leafRows.addRow(subtree.decodeRow(reader, row, values), values, 0);
+                leafRows.addRow(rows.decodeRow(reader, row, values), values, 0);
             }
         }
     }
@@ -170,10 +171,9 @@ final class SubtreeVerifier {
         }
     }
 
-    private void checkCodes(ShardNode leaf, String path) throws IOException {
+    private void checkCodes(ShardNode leaf, StoredSubtree.CodeSlice actual, String path) {
         byte[] expected = new byte[leaf.rowCount() * LeafCodes.getBytesPerRow(leafRows.getDimension())];
         LeafCodes.encodeRows(leafRows, 0, leaf.rowCount(), leaf.region().box(), expected, 0);
-        StoredSubtree.CodeSlice actual = subtree.loadCodes(leaf, null);
         if (!Arrays.equals(
                 actual.codes(), actual.offset(), actual.offset() + expected.length, expected, 0, expected.length)) {
             reporter.accept("the codes of leaf " + path + " differ from its rows");

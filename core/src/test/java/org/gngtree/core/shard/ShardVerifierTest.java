@@ -149,15 +149,25 @@ class ShardVerifierTest {
     }
 
     @Test
-    void reportsWrongCodes() throws IOException {
-        assertProblems(
-                replaceFirstLeaf((leaf, codes) -> {
-                    codes[0] ^= 1;
-                    int checksum =
-                            Checksums.computeCrc(codes, 0, leaf.rowCount() * LeafCodes.getBytesPerRow(DIMENSION));
-                    return copyNode(leaf, leaf.maxId(), leaf.region(), checksum, leaf.repeatedRow(), List.of());
-                }),
-                "the codes of leaf");
+    void reportsWrongCodesOfARawLeaf() throws IOException {
+        // A value outside its cell makes the leaf raw.
+        subtree.rows().getValues()[1] = 50;
+        assertThat(replaceFirstLeaf((leaf, _) -> leaf).verifyShards())
+                .noneMatch(problem -> problem.contains("the codes of leaf"));
+        assertProblems(replaceFirstLeaf(ShardVerifierTest::changeFirstCode), "the codes of leaf");
+    }
+
+    /** The codes of a packed leaf are part of its values. */
+    @Test
+    void reportsWrongCodesOfAPackedLeaf() throws IOException {
+        assertThat(replaceFirstLeaf((leaf, _) -> leaf).verifyShards()).isEmpty();
+        assertProblems(replaceFirstLeaf(ShardVerifierTest::changeFirstCode), "the hash differs");
+    }
+
+    private static ShardNode changeFirstCode(ShardNode leaf, byte[] codes) {
+        codes[0] ^= 1;
+        int checksum = Checksums.computeCrc(codes, 0, leaf.rowCount() * LeafCodes.getBytesPerRow(DIMENSION));
+        return copyNode(leaf, leaf.maxId(), leaf.region(), checksum, leaf.repeatedRow(), List.of());
     }
 
     private static void assertProblems(TestIndex index, String... expectedFragments) throws IOException {
@@ -192,27 +202,28 @@ class ShardVerifierTest {
                 new SectionReader(new ArrayByteSource(single.files().getFirst()), header);
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         SectionWriter writer = new SectionWriter(file, header);
-        SubtreeEncoder encoder = new SubtreeEncoder(subtree);
-        RowFormat format = RowFormat.ofSubtree(encoder.getRoot());
-        byte[] shape = reader.readFrame();
-        writer.writeFrame(shape);
-        long contentKey = Buffers.wrap(shape).getLong(2 * Integer.BYTES);
-        reader.extendSalt(contentKey);
-        writer.extendSalt(contentKey);
+        writer.writeFrame(reader.readFrame());
+        byte[] footer = reader.readFooter(Long.BYTES);
+        byte[] contentKey = reader.readFrame();
+        writer.writeFrame(contentKey);
+        reader.extendSalt(Buffers.wrap(contentKey).getLong());
+        writer.extendSalt(Buffers.wrap(contentKey).getLong());
+        reader.skipBytes(Buffers.wrap(footer).getLong());
+        long rowPosition = writer.getPosition();
+        SubtreeEncoder encoder = new SubtreeEncoder(subtree, new RowEncoder(writer, DIMENSION));
+        Buffers.wrap(footer).putLong(writer.getPosition() - rowPosition);
         ShardNode root = ShardNode.fromBytes(reader.readFrame(), DIMENSION);
         writer.writeFrame(mapFirstLeaf(root, leaf -> fault.apply(leaf, encoder.getCodes()))
                 .toBytes());
-        reader.skipRecords(format.getRecordSize(), ROW_COUNT);
-        writer.writeRecords(
-                format.getRecordSize(),
-                ROW_COUNT,
-                (row, bytes, offset) -> format.encodeRow(subtree.rows(), row, bytes, offset));
+        reader.skipFrame();
+        writer.writeFrame(encoder.getRecordSizes());
         reader.skipBytes(encoder.getCodes().length);
         writer.writeBytes(encoder.getCodes());
         reader.skipFrame();
         writer.writeFrame(projectedCodes);
         writer.writeFrame(reader.readFrame());
         writer.writeFrame(reader.readFrame());
+        writer.writeFooter(footer);
         return new TestIndex(single.manifest(), List.of(file.toByteArray()), List.of());
     }
 
