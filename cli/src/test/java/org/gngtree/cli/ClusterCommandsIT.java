@@ -11,6 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.client.ClientOptions;
+import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,41 @@ class ClusterCommandsIT {
                 .isEqualTo(expectedHits);
         assertRefusedQueryEndsTheOutput();
         assertVersionsAreManaged(build.parseJson().get("id").asLong());
+    }
+
+    @Test
+    void returnsLabelsRemovesFilesAndKeepsASchedule() throws Exception {
+        runClusterCommand("start", "--coordinators", 1, "--workers", 1);
+        List<String> texts = List.of("<b>\"&'</b> +%20", "../a\\b?c=d#指纹\n\033[2J");
+        try (GngTreeClient client = new GngTreeClient(ClientOptions.create(List.of(endpoints.split(",", -1))))) {
+            long importId =
+                    client.beginImport("prints", new ImportRequest(1, 2), null).id();
+            for (int index = 0; index < texts.size(); index++) {
+                client.uploadChunk(importId, index, texts.get(index), new byte[Float.BYTES]);
+                client.uploadLabels(importId, index, List.of(texts.get(index)));
+            }
+            client.commitImport(importId, texts.size());
+        }
+        assertThat(runApiCommand("dataset", "files", "prints").parseJson().findValuesAsString("name"))
+                .isEqualTo(texts);
+        assertBuildHasLabels(texts);
+
+        runApiCommand("dataset", "remove-file", "prints", "--file", "other").assertFailure("has no file 'other'");
+        runApiCommand("dataset", "remove-file", "prints", "--file", texts.getFirst())
+                .assertSuccess();
+        assertBuildHasLabels(texts.subList(1, 2));
+        runApiCommand("dataset", "remove-file", "prints", "--id", 2).assertSuccess();
+        assertBuildHasLabels(List.of());
+
+        runApiCommand("schedule", "set", "prints", "--cron", "2 * *").assertFailure("cron must be");
+        runApiCommand("schedule", "set", "prints", "--cron", "0 2 29 2 *", "--time-zone", "Asia/Kolkata", "--seed", 9)
+                .assertSuccess();
+        JsonNode schedule = runApiCommand("schedule", "status", "prints").parseJson();
+        assertThat(schedule.get("next_due_time").asString()).endsWith("-02-28T20:30:00Z");
+        assertThat(schedule.at("/build/seed").asLong()).isEqualTo(9);
+        runApiCommand("schedule", "delete", "prints").assertSuccess();
+        assertThat(runApiCommand("schedule", "list").parseJson().get("schedules"))
+                .isEmpty();
     }
 
     @Test
@@ -175,6 +213,16 @@ class ClusterCommandsIT {
 
         result.assertFailure("refused.jsonl line 3");
         assertThat(result.out()).hasLineCount(2);
+    }
+
+    private void assertBuildHasLabels(List<String> expectedLabels) throws IOException {
+        Path query =
+                Files.writeString(directory.resolve("all.jsonl"), "{\"type\": \"knn\", \"vector\": [0], \"k\": 9}");
+        runApiCommand("build", "submit", "prints", "--wait").assertSuccess();
+        JsonNode answer = runApiCommand("query", "prints", "--file", query).parseJson();
+        assertThat(answer.path("labels").valueStream().map(JsonNode::asString))
+                .containsExactlyElementsOf(expectedLabels);
+        assertThat(answer.get("ids")).hasSameSizeAs(expectedLabels);
     }
 
     private void assertVersionsAreManaged(long buildId) {
