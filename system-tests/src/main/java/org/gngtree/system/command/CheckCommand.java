@@ -43,7 +43,7 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--allow-failed-builds", description = "The faults destroyed every replica of some input.")
     boolean allowFailedBuilds;
 
-    @Option(names = "--allow-damaged-files", description = "The faults corrupted files or destroyed disks.")
+    @Option(names = "--allow-damaged-files", description = "The faults destroyed every replica of some file.")
     boolean allowDamagedFiles;
 
     @Override

@@ -149,6 +149,9 @@ public final class NodeProcess {
     }
 
     private void sendSignal(String signal) throws IOException, InterruptedException {
+        assertThat(hasExitedByItself())
+                .as("%s has exited: %s", getName(), process)
+                .isFalse();
         String command = "kill -" + signal + " " + process.pid();
         assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor())
                 .as("exit code of '%s' for %s", command, getName())

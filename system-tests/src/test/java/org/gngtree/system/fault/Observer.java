@@ -1,0 +1,83 @@
+package org.gngtree.system.fault;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.system.harness.Waiting;
+import org.gngtree.system.history.Operation;
+import org.gngtree.system.history.OperationType;
+
+/** Watches the operations of a workload as they complete, so that a scenario can time its faults. Thread-safe. */
+final class Observer implements Consumer<Operation> {
+    private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
+    private final Map<String, AtomicLong> answerCounts = new ConcurrentHashMap<>();
+    private final AtomicReference<BuildStatus> latestCommit = new AtomicReference<>();
+    private final AtomicLong latestBuildId = new AtomicLong();
+
+    @Override
+    public void accept(Operation operation) {
+        if (operation.hasType(OperationType.QUERY) && operation.hasSucceeded()) {
+            answerCounts
+                    .computeIfAbsent(operation.endpoint(), _ -> new AtomicLong())
+                    .incrementAndGet();
+        }
+        for (BuildStatus build : operation.parseBuilds()) {
+            latestBuildId.accumulateAndGet(build.id(), Math::max);
+            if (build.state() == BuildState.COMMITTED) {
+                latestCommit.updateAndGet(latest -> latest == null || build.id() > latest.id() ? build : latest);
+            }
+        }
+        watches.removeIf(
+                watch -> watch.condition().test(operation) && watch.match().complete(operation));
+    }
+
+    long getAnswerCount(String endpoint) {
+        return answerCounts.getOrDefault(endpoint, new AtomicLong()).get();
+    }
+
+    BuildStatus getLatestCommit() {
+        return latestCommit.get();
+    }
+
+    long getLatestBuildId() {
+        return latestBuildId.get();
+    }
+
+    void awaitSuccess(OperationType... types) throws Exception {
+        awaitOperation(
+                "a successful " + List.of(types),
+                operation -> operation.hasSucceeded() && Arrays.stream(types).anyMatch(operation::hasType));
+    }
+
+    void awaitBuild(String description, Predicate<BuildStatus> condition) throws Exception {
+        awaitOperation(
+                description, operation -> operation.parseBuilds().stream().anyMatch(condition));
+    }
+
+    /** Waits for the next operation that meets {@code condition}. */
+    private void awaitOperation(String description, Predicate<Operation> condition) throws Exception {
+        Watch watch = new Watch(condition, new CompletableFuture<>());
+        watches.add(watch);
+        try {
+            watch.match().get(Waiting.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        } catch (TimeoutException exception) {
+            throw Waiting.createTimeout(description);
+        } finally {
+            watches.remove(watch);
+        }
+    }
+
+    private record Watch(Predicate<Operation> condition, CompletableFuture<Operation> match) {}
+}

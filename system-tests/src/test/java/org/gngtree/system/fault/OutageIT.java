@@ -1,0 +1,180 @@
+package org.gngtree.system.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.gngtree.system.harness.NodeProcess;
+import org.gngtree.system.harness.ProcessCluster;
+import org.gngtree.system.history.Operation;
+import org.junit.jupiter.api.Test;
+
+/** Faults on several nodes at once, up to the limits that the guarantees state and beyond them. */
+@FaultTest
+class OutageIT {
+    /** Ratis closes a server that was paused for more than 60 s, and retired files are deleted after 60 s. */
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(70);
+
+    @Test
+    void toleratesLongPauseThatEndsAfterCommit() throws Exception {
+        Scenario.runScenario("long_pause", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            List<NodeProcess> paused =
+                    List.of(cluster.getLeader(), cluster.getWorkers().getFirst());
+            scenario.requireQueries(paused, () -> {
+                scenario.awaitMoment(Moment.SHARDS);
+                for (NodeProcess node : paused) {
+                    node.pauseProcess();
+                }
+                scenario.logEvent("paused " + paused);
+                Thread.sleep(LONG_PAUSE);
+                scenario.awaitWrites();
+                for (NodeProcess node : paused) {
+                    node.resumeProcess();
+                }
+                scenario.logEvent("resumed " + paused);
+                scenario.awaitWrites();
+            });
+            cluster.startNodes(paused);
+        });
+    }
+
+    /** Slow disks stretch the build, so that clients see the progress of both leaders in the same build. */
+    @Test
+    void keepsProgressWhenLeaderChanges() throws Exception {
+        Scenario.runScenario("leader_change", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            for (NodeProcess worker : cluster.getWorkers()) {
+                worker.getFaults().setSyncDelay(Duration.ofMillis(200));
+            }
+            for (int round = 0; round < 2; round++) {
+                NodeProcess leader = cluster.getLeader();
+                scenario.getObserver()
+                        .awaitBuild(
+                                "a build in the middle of its shards",
+                                build -> build.phase().equals("shards") && build.progress() > 0.3);
+                leader.killProcess();
+                scenario.logEvent("killed " + leader);
+                scenario.requireQueries(List.of(leader), scenario::awaitWrites);
+                cluster.startNodes(List.of(leader));
+            }
+            for (NodeProcess worker : cluster.getWorkers()) {
+                worker.getFaults().clearFaults();
+            }
+        });
+    }
+
+    @Test
+    void losesNothingWhenAllNodesLosePower() throws Exception {
+        Scenario.runScenario("total_power_loss", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            for (Moment moment : List.of(Moment.IMPORT, Moment.COMMIT, Moment.ACTIVATE)) {
+                scenario.awaitMoment(moment);
+                NodeProcess.killProcesses(cluster.getNodes());
+                int fileCount = 0;
+                for (NodeProcess node : cluster.getNodes()) {
+                    fileCount += node.getDisk().discardUnsyncedWrites();
+                }
+                scenario.logEvent("power loss at " + moment + " damaged " + fileCount + " files");
+                cluster.startNodes(cluster.getNodes());
+                scenario.requireQueries(List.of(), scenario::awaitWrites);
+            }
+        });
+    }
+
+    @Test
+    void losesNothingWhenAllNodesAreKilled() throws Exception {
+        Scenario.runScenario("total_kill", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            scenario.awaitMoment(Moment.SHARDS);
+            NodeProcess.killProcesses(cluster.getNodes());
+            cluster.startNodes(cluster.getNodes());
+        });
+    }
+
+    @Test
+    void servesQueriesWithoutTwoWorkersOrOneZone() throws Exception {
+        Scenario.runScenario("workers_and_zone_down", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            List<NodeProcess> twoReplicas = findShardHolders(scenario).subList(0, 2);
+            String leaderZone = cluster.getLeader().getConfiguration().zone();
+            List<NodeProcess> zone = cluster.getNodes().stream()
+                    .filter(node -> node.getConfiguration().zone().equals(leaderZone))
+                    .toList();
+            for (List<NodeProcess> down : List.of(twoReplicas, zone)) {
+                scenario.requireQueries(down, () -> {
+                    NodeProcess.killProcesses(down);
+                    scenario.logEvent("killed " + down);
+                    assertThat(scenario.queryAllRows(
+                                            cluster.getNodesExcept(down).getLast())
+                                    .status())
+                            .isEqualTo(200);
+                    scenario.awaitWrites();
+                });
+                cluster.startNodes(down);
+                scenario.awaitRepair();
+            }
+        });
+    }
+
+    @Test
+    void servesQueriesWithoutCoordinators() throws Exception {
+        Scenario.runScenario("coordinators_down", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            scenario.requireQueries(cluster.getCoordinators(), () -> {
+                scenario.awaitMoment(Moment.ACTIVATE);
+                NodeProcess.killProcesses(cluster.getCoordinators());
+                scenario.logEvent("killed all coordinators");
+                // Longer than every liveness timeout and the repair delay.
+                Thread.sleep(Duration.ofSeconds(35));
+            });
+            cluster.startNodes(cluster.getCoordinators());
+        });
+    }
+
+    @Test
+    void failsExplicitlyWhileAllReplicasAreUnreachable() throws Exception {
+        Scenario.runScenario("replicas_unreachable", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            scenario.awaitMoment(Moment.SCAN);
+            // With one worker left no build can commit, and that worker cannot hold every shard and chunk.
+            NodeProcess reachable = cluster.getWorkers().getFirst();
+            List<NodeProcess> unreachable =
+                    cluster.getWorkers().subList(1, cluster.getWorkers().size());
+            cluster.isolateNodes(unreachable);
+            scenario.logEvent("isolated " + unreachable);
+            Operation query = scenario.queryAllRows(reachable);
+            assertThat(query.status())
+                    .as("status of %s", query.describeExchange())
+                    .isEqualTo(503);
+            scenario.awaitWaitingReason();
+            cluster.getNetwork().healNetwork();
+            scenario.awaitRepair();
+        });
+    }
+
+    @Test
+    void waitsWhileAllWorkerDisksAreFull() throws Exception {
+        Scenario.runScenario("all_disks_full", scenario -> {
+            List<NodeProcess> workers = scenario.getCluster().getWorkers();
+            scenario.requireQueries(List.of(), () -> {
+                scenario.awaitMoment(Moment.PARTITION);
+                for (NodeProcess worker : workers) {
+                    worker.getFaults().setDiskFull(true);
+                }
+                scenario.awaitWaitingReason();
+            });
+            for (NodeProcess worker : workers) {
+                worker.getFaults().setDiskFull(false);
+            }
+        });
+    }
+
+    /** Returns the workers that store the first shard of the latest committed build. */
+    private static List<NodeProcess> findShardHolders(Scenario scenario) {
+        String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0";
+        return scenario.getCluster().getWorkers().stream()
+                .filter(worker -> !worker.getDisk().listBlobs(shard).isEmpty())
+                .toList();
+    }
+}
