@@ -20,3 +20,6 @@ the root disk. Their network runs through tunnels that use the machine's own cor
 | 20M rows, 8 workers (commit f0080c5), first build, no load | 62.0 | 3.8 | 7.6 | 7.5 | 42.1 | 0.6 |
 | The same, second build, standard load | 66.9 | 5.8 | 3.5 | 3.3 | 53.7 | 0.3 |
 | 200M rows, 40 workers, first build, no load | 109.2 | 7.0 | 20.4 | 6.2 | 73.4 | 1.8 |
+| The same, second build, standard load | 150.8 | 4.2 | 26.1 | 11.3 | 107.9 | 1.0 |
+
+Under load the p99 of the queries was 4.2 s while idle and 4.5 s during the 200M build; the bursts of 40 probes set it.

@@ -28,8 +28,10 @@ final class ReduceTree {
 
     private final NodeContext node;
     private final BuildRecorder recorder;
+    private final RowExchange rowExchange;
 
-    ReduceTree(NodeContext node, Workspaces workspaces, BuildRecorder recorder) {
+    ReduceTree(NodeContext node, Workspaces workspaces, RowExchange rowExchange, BuildRecorder recorder) {
+        this.rowExchange = rowExchange;
         this.recorder = recorder;
         this.node = node;
         workspaces.registerHandler(REDUCE, (workspace, request) -> handleRequest(workspace, request, request.task()));
@@ -45,6 +47,9 @@ final class ReduceTree {
         if (request.height() > 0) {
             BuildJob job = request.job().forwardFrom(node.getName());
             return task.encodeResult(reduceRemotely(workspace, job, task, request.partitions(), request.height()));
+        }
+        if (task instanceof PartitionTask.SumRows) {
+            rowExchange.openConnections(workspace);
         }
         IntFunction<T> function = task.prepareTask(node, workspace, request.job());
         Total<T> total = new Total<>(task);

@@ -2,16 +2,19 @@ package org.gngtree.cluster.build;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
@@ -19,6 +22,7 @@ import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.core.data.RowBlock;
 
@@ -35,6 +39,10 @@ final class RowExchange {
     private static final RpcMethod<PullRequest, ByteBuffer> PULL_SHARD =
             RpcMethod.defineBulk("build.pull-shard", RpcMethod.Purpose.SHUFFLE, PullRequest.class);
 
+    private static final RpcMethod<Boolean, Boolean> CONNECT = RpcMethod.define(
+            "build.connect", RpcMethod.Purpose.SHUFFLE, Duration.ofSeconds(10), Boolean.class, Boolean.class);
+    private static final int CONNECT_CONCURRENCY = 16;
+
     private final NodeContext node;
 
     RowExchange(NodeContext node, Workspaces workspaces) {
@@ -49,6 +57,37 @@ final class RowExchange {
                 (workspace, request) ->
                         request.relayed() ? relayRows(workspace, PULL_SHARD, request) : serveShard(workspace, request));
         RowPush.registerHandler(workspaces);
+        node.rpc().registerHandler(CONNECT, request -> true);
+    }
+
+    /**
+     * Opens the connections that the direct plans will need, while the upper tree grows. Each worker calls the half of the others that follows it,
+     * since a connection serves both directions. A failure here casts no suspicion on a peer.
+     */
+    void openConnections(Workspace workspace) {
+        List<String> workers = node.peers().listAvailableWorkers();
+        int ownIndex = workers.indexOf(node.getName());
+        if (ownIndex < 0 || isTwoHop(workspace)) {
+            return;
+        }
+        Catalog catalog = node.getCatalog();
+        List<Integer> distances =
+                IntStream.rangeClosed(1, workers.size() / 2).boxed().toList();
+        node.scheduler()
+                .startThread(() -> node.tasks()
+                        .mapParallel(
+                                distances,
+                                CONNECT_CONCURRENCY,
+                                distance -> Tasks.tryAction(
+                                        "Connecting",
+                                        () -> node.rpc()
+                                                .callAddress(
+                                                        catalog.requireMember(workers.get(
+                                                                        (ownIndex + distance) % workers.size()))
+                                                                .descriptor()
+                                                                .address(),
+                                                        CONNECT,
+                                                        true))));
     }
 
     /** Adds the sample of each of the open {@code labels} to {@code collector}. */

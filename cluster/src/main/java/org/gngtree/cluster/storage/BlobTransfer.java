@@ -3,6 +3,7 @@ package org.gngtree.cluster.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ public final class BlobTransfer {
     public BlobTransfer(NodeContext node, BlobStore store) {
         this.node = node;
         this.store = store;
-        node.rpc().registerHandler(READ, this::readPiece);
+        node.rpc().registerHandler(READ, this::readLocalPiece);
         node.rpc().registerHandler(FETCH, request -> fetchBlob(request.blob()));
     }
 
@@ -64,7 +65,7 @@ public final class BlobTransfer {
         return trySources(blob, source -> readVerifiedBytes(blob, source));
     }
 
-    private <T> T trySources(Blob blob, Function<String, T> transfer) {
+    <T> T trySources(Blob blob, Function<String, T> transfer) {
         String reason = "it has no other replica";
         for (String source : node.peers().orderByHealth(blob.replicas())) {
             if (!source.equals(node.getName())) {
@@ -82,7 +83,8 @@ public final class BlobTransfer {
         try (BlobStore.TemporaryFile file = store.createTemporaryFile(blob.size())) {
             streamPieces(
                     blob,
-                    source,
+                    node.settings().transferBytes(),
+                    (position, length) -> readPiece(source, blob, position, length),
                     piece -> file.writeContents(Scheduler.WorkClass.DISK, output -> {
                         output.write(piece.array(), piece.arrayOffset(), piece.limit());
                         return true;
@@ -96,14 +98,31 @@ public final class BlobTransfer {
     }
 
     private byte[] readVerifiedBytes(Blob blob, String source) {
+        return concatenatePieces(
+                        blob,
+                        node.settings().transferBytes(),
+                        (position, length) -> readPiece(source, blob, position, length))
+                .orElseThrow(() -> reportCorruptSource(blob, source));
+    }
+
+    /** Returns the verified contents of a small blob whose pieces {@code reader} provides. */
+    byte[] assembleBytes(Blob blob, int pieceBytes, PieceReader reader) {
+        return concatenatePieces(blob, pieceBytes, reader)
+                .orElseThrow(
+                        () -> new ApiException(ErrorCode.UNAVAILABLE, "a piece of " + blob.name() + " is corrupt"));
+    }
+
+    /** Returns unverified bytes of the file on {@code source}. */
+    ByteBuffer readPiece(String source, Blob blob, long position, int length) {
+        return node.peers().callNode(source, READ, new ReadRequest(blob.name(), position, length));
+    }
+
+    private Optional<byte[]> concatenatePieces(Blob blob, int pieceBytes, PieceReader reader) {
         ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(blob.size()));
-        streamPieces(blob, source, contents::put);
+        streamPieces(blob, pieceBytes, reader, contents::put);
         CRC32C checksum = new CRC32C();
         checksum.update(contents.flip());
-        if ((int) checksum.getValue() != blob.checksum()) {
-            throw reportCorruptSource(blob, source);
-        }
-        return contents.array();
+        return (int) checksum.getValue() == blob.checksum() ? Optional.of(contents.array()) : Optional.empty();
     }
 
     /** Makes {@code source} check its file, by a fetch without replicas, and returns the error to throw. */
@@ -112,27 +131,32 @@ public final class BlobTransfer {
         return new ApiException(ErrorCode.UNAVAILABLE, "the copy of " + blob.name() + " on " + source + " is corrupt");
     }
 
-    private void streamPieces(Blob blob, String source, Consumer<ByteBuffer> sink) {
-        int pieceBytes = node.settings().transferBytes();
+    private void streamPieces(Blob blob, int pieceBytes, PieceReader reader, Consumer<ByteBuffer> sink) {
         Queue<CompletableFuture<ByteBuffer>> pending = new ArrayDeque<>();
         for (long position = 0; position < blob.size() || !pending.isEmpty(); ) {
             if (position < blob.size() && pending.size() < PIPELINE_DEPTH) {
-                ReadRequest request =
-                        new ReadRequest(blob.name(), position, (int) Math.min(pieceBytes, blob.size() - position));
-                pending.add(node.tasks().forkTask(() -> node.peers().callNode(source, READ, request)));
-                position += request.length();
+                long start = position;
+                int length = (int) Math.min(pieceBytes, blob.size() - position);
+                pending.add(node.tasks().forkTask(() -> reader.readPiece(start, length)));
+                position += length;
             } else {
                 sink.accept(Tasks.joinUnwrapped(pending.remove()));
             }
         }
     }
 
-    private ByteBuffer readPiece(ReadRequest request) {
+    private ByteBuffer readLocalPiece(ReadRequest request) {
         return store.readBlob(request.name(), Scheduler.WorkClass.DISK, source -> {
             ByteBuffer piece = Codec.allocateBulk(request.length());
             source.readFully(request.position(), piece);
             return piece;
         });
+    }
+
+    /** Provides a range of a blob. */
+    @FunctionalInterface
+    interface PieceReader {
+        ByteBuffer readPiece(long position, int length);
     }
 
     private record ReadRequest(String name, long position, int length) implements TrafficMeter.Metered {

@@ -1,14 +1,19 @@
 package org.gngtree.cluster.storage;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -16,26 +21,31 @@ import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
 
 /**
- * The manifests that this node has loaded. Every node needs them to route queries, so they spread along a binary tree
- * over the members rather than from their three replicas, and every node keeps a copy on disk.
+ * The manifests that this node has loaded.
+ *
+ * <p>Every node needs them to route queries, so they spread along a binary tree over the members rather than from their
+ * three replicas. A node forwards each piece as soon as it has it, and keeps a copy of the file on disk.
  */
 public final class ManifestCache {
-    private static final RpcMethod<Blob, Boolean> LOAD = RpcMethod.define(
-            "manifest.load", RpcMethod.Purpose.REPLICATION, Duration.ofSeconds(15), Blob.class, Boolean.class);
+    private static final RpcMethod<PieceRequest, ByteBuffer> READ_PIECE = new RpcMethod<>(
+            "manifest.piece",
+            RpcMethod.Purpose.REPLICATION,
+            Duration.ofSeconds(15),
+            Codec.createCbor(PieceRequest.class),
+            Codec.BULK);
+    private static final int PIECES_PER_TRANSFER = 4;
 
     private final NodeContext node;
     private final BlobStore store;
     private final BlobTransfer transfer;
     private final Memoizer<Long, LoadedManifest> manifests = new Memoizer<>();
+    private final Memoizer<PieceRequest, ByteBuffer> forwardedPieces = new Memoizer<>();
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
-        node.rpc().registerHandler(LOAD, blob -> {
-            loadManifest(blob);
-            return true;
-        });
+        node.rpc().registerHandler(READ_PIECE, this::getPiece);
     }
 
     /** Returns the manifest of a version that {@code catalog} retains. */
@@ -46,10 +56,7 @@ public final class ManifestCache {
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
         return manifests.getValue(BlobNames.getOwnerId(blob.name()), () -> {
-            byte[] bytes = transfer.loadBytes(store.hasBlob(blob) ? withAllSources(blob, List.of()) : withParent(blob));
-            if (!store.hasBlob(blob)) {
-                Tasks.tryAction("Storing " + blob.name(), () -> store.storeBytes(blob.name(), bytes));
-            }
+            byte[] bytes = fetchBytes(blob);
             return node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> {
                 Manifest manifest = Manifest.fromBytes(bytes);
                 return new LoadedManifest(manifest, new ShardRouter(manifest));
@@ -59,34 +66,71 @@ public final class ManifestCache {
 
     /** Drops the manifests of builds that are neither retained nor running. */
     public void evictManifests(Catalog catalog) {
-        manifests.removeKeys(buildId ->
-                !catalog.isOwnerActive(buildId) && !catalog.blobs().containsKey(BlobNames.getManifestName(buildId)));
+        LongPredicate isObsolete = buildId ->
+                !catalog.isOwnerActive(buildId) && !catalog.blobs().containsKey(BlobNames.getManifestName(buildId));
+        manifests.removeKeys(isObsolete::test);
+        forwardedPieces.removeKeys(request -> isObsolete.test(request.getOwnerId()));
     }
 
-    /** Returns {@code blob} with every member as a possible source, after {@code preferred} and its replicas. */
-    Blob withAllSources(Blob blob, List<String> preferred) {
-        return blob.withReplicas(Stream.of(
-                        preferred, blob.replicas(), node.getCatalog().members().keySet())
-                .flatMap(Collection::stream)
+    /** Returns {@code blob} with every member as a possible source, after its replicas. */
+    Blob withAllSources(Blob blob) {
+        return blob.withReplicas(Stream.concat(blob.replicas().stream(), node.getCatalog().members().keySet().stream())
                 .distinct()
                 .toList());
     }
 
+    private byte[] fetchBytes(Blob blob) {
+        byte[] bytes;
+        try {
+            int pieceBytes = Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER);
+            bytes = transfer.assembleBytes(
+                    blob,
+                    pieceBytes,
+                    (position, length) -> getPiece(new PieceRequest(blob, position, length))
+                            .duplicate()
+                            .clear()
+                            .limit(length));
+        } catch (ApiException error) {
+            bytes = transfer.loadBytes(withAllSources(blob));
+        }
+        byte[] verifiedBytes = bytes;
+        if (!store.hasBlob(blob)) {
+            Tasks.tryAction("Storing " + blob.name(), () -> store.storeBytes(blob.name(), verifiedBytes));
+        }
+        forwardedPieces.removeKeys(request -> request.blob().name().equals(blob.name()));
+        return bytes;
+    }
+
+    private ByteBuffer getPiece(PieceRequest request) {
+        Blob blob = request.blob();
+        if (store.hasBlob(blob)) {
+            return transfer.readPiece(node.getName(), blob, request.position(), request.length());
+        }
+        return forwardedPieces.getValue(request, () -> {
+            Optional<String> parent = findParent();
+            return parent.isPresent()
+                    ? node.peers().callNode(parent.get(), READ_PIECE, request)
+                    : transfer.trySources(
+                            blob, source -> transfer.readPiece(source, blob, request.position(), request.length()));
+        });
+    }
+
     /** A parent always precedes its child in descending name order, so differing views cannot form a cycle. */
-    private Blob withParent(Blob blob) {
+    private Optional<String> findParent() {
         List<String> members = node.getCatalog().members().reversed().keySet().stream()
-                .filter(name -> !node.peers().isSuspected(name))
+                .filter(name -> !node.peers().isAvoided(name))
                 .toList();
         int index = members.indexOf(node.getName());
-        if (index <= 0) {
-            return withAllSources(blob, List.of());
-        }
-        String parent = members.get((index - 1) / 2);
-        Tasks.tryAction(
-                "Loading " + blob.name() + " on " + parent, () -> node.peers().callNode(parent, LOAD, blob));
-        return withAllSources(blob, List.of(parent));
+        return index <= 0 ? Optional.empty() : Optional.of(members.get((index - 1) / 2));
     }
 
     /** A manifest with its router. */
     public record LoadedManifest(Manifest manifest, ShardRouter router) {}
+
+    private record PieceRequest(Blob blob, long position, int length) implements TrafficMeter.Metered {
+        @Override
+        public long getOwnerId() {
+            return BlobNames.getOwnerId(blob.name());
+        }
+    }
 }

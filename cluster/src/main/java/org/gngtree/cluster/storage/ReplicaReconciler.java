@@ -139,7 +139,7 @@ public final class ReplicaReconciler {
             if (blob == null || store.hasBlob(blob) || !blob.replicas().contains(node.getName())) {
                 return false;
             }
-            Blob sources = BlobNames.isManifest(name) ? manifests.withAllSources(blob, List.of()) : blob;
+            Blob sources = BlobNames.isManifest(name) ? manifests.withAllSources(blob) : blob;
             return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(sources));
         });
     }
