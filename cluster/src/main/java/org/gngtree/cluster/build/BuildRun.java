@@ -48,7 +48,7 @@ final class BuildRun {
     private final FinishedShards finishedShards;
     private final SortedMap<Integer, ShardBuilder.Result> shards;
     private @Nullable UpperTree upperTree;
-    private long inputChecksum;
+    private @Nullable Long inputChecksum;
 
     BuildRun(
             BuildServices services,
@@ -71,13 +71,15 @@ final class BuildRun {
             UpperTree tree = growUpperTree();
             ShardPlan plan = ShardPlan.pack(tree, getBuild().subtreeRowLimit());
             workspace.getValues().publishPlan(tree, plan);
-            if (shards.isEmpty() && plan.getShardCount() > 0) {
+            if (inputChecksum == null) {
                 progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
                 List<String> pushTargets = isPushed() ? node.peers().listAvailableWorkers() : List.of();
-                services.reduceTree.reduceAll(
-                        workspace,
-                        job,
-                        new PartitionTask.SortByShard(tree.getLevels().size(), pushTargets));
+                inputChecksum = plan.getShardCount() == 0
+                        ? 0L
+                        : services.reduceTree.reduceAll(
+                                workspace,
+                                job,
+                                new PartitionTask.SortByShard(tree.getLevels().size(), pushTargets));
             }
             do {
                 buildMissingShards(tree, plan);
@@ -121,7 +123,9 @@ final class BuildRun {
             checkActive();
             int levelCount = tree.getLevels().size();
             // The number of levels is unknown in advance, and each tends to have fewer rows than the last.
-            progress.advanceTo(ProgressReporter.Phase.TRAIN, 1 - Math.pow(0.7, levelCount));
+            progress.advanceTo(
+                    levelCount == 0 ? ProgressReporter.Phase.SCAN : ProgressReporter.Phase.TRAIN,
+                    1 - Math.pow(0.7, levelCount));
             workspace.getValues().publishTree(tree);
             Level level = tree.createLevel(services.levelTrainer.trainLevel(workspace, job, tree, this::checkActive));
             workspace.getValues().publishLevel(levelCount, level);
@@ -139,13 +143,12 @@ final class BuildRun {
             AtomicReference<byte[]> bytes = new AtomicReference<>();
             if (Tasks.tryAction(
                     "Loading a checkpoint", () -> bytes.set(services.transfer.loadBytes(checkpoint.blob())))) {
-                inputChecksum = checkpoint.rowChecksum();
+
                 return UpperTree.fromBytes(Objects.requireNonNull(bytes.get()));
             }
         }
         long rowCount = build.specification().rowCount();
-        progress.advanceTo(ProgressReporter.Phase.SCAN, 0);
-        inputChecksum = rowCount == 0 ? 0 : services.reduceTree.reduceAll(workspace, job, new PartitionTask.SumRows());
+
         // Removed files leave gaps, so the ids of the input are not the range from 0 to its row count.
         List<Chunk> input = leadership.getCatalog().getInput(job.buildId());
         return UpperTree.createRoot(
@@ -162,13 +165,13 @@ final class BuildRun {
     /** A checkpoint only saves time, so the build neither waits for it nor fails with it. */
     private void saveCheckpointInBackground(UpperTree tree) {
         int levelCount = tree.getLevels().size();
-        long rowChecksum = inputChecksum;
+
         node.scheduler()
                 .startThread(() -> Tasks.tryAction("Saving a checkpoint", () -> {
                     Blob local = services.store.storeBytes(
                             BlobNames.getCheckpointName(job.buildId(), levelCount), tree.toBytes());
-                    Build.Checkpoint checkpoint = new Build.Checkpoint(
-                            levelCount, rowChecksum, services.replicator.replicateLocalBlob(local));
+                    Build.Checkpoint checkpoint =
+                            new Build.Checkpoint(levelCount, services.replicator.replicateLocalBlob(local));
                     leadership.commitCommand(new BuildCommands.SaveCheckpoint(job.buildId(), checkpoint));
                 }));
     }
@@ -212,7 +215,7 @@ final class BuildRun {
                         .map(result -> ShardSummary.fromBytes(result.summary()))
                         .toList());
         if (manifest.getRowCount() != getBuild().specification().rowCount()
-                || manifest.getRowChecksum() != inputChecksum) {
+                || !Objects.equals(manifest.getRowChecksum(), inputChecksum)) {
             throw new IllegalStateException(
                     "the " + manifest.getRowCount() + " rows of the shards differ from the input");
         }

@@ -24,7 +24,6 @@ import org.gngtree.core.tree.Level;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "task")
 @JsonSubTypes({
-    @JsonSubTypes.Type(PartitionTask.SumRows.class),
     @JsonSubTypes.Type(PartitionTask.Accumulate.class),
     @JsonSubTypes.Type(PartitionTask.TakeCensus.class),
     @JsonSubTypes.Type(PartitionTask.SortByShard.class)
@@ -41,39 +40,6 @@ sealed interface PartitionTask<T> {
     byte[] encodeResult(T result);
 
     T decodeResult(byte[] bytes);
-
-    /** A task whose results are added. */
-    sealed interface Summing extends PartitionTask<Long> {
-        @Override
-        default Long mergeResults(Long first, Long second) {
-            return first + second;
-        }
-
-        @Override
-        default byte[] encodeResult(Long result) {
-            return ByteBuffer.allocate(Long.BYTES).putLong(result).array();
-        }
-
-        @Override
-        default Long decodeResult(byte[] bytes) {
-            return ByteBuffer.wrap(bytes).getLong();
-        }
-    }
-
-    /** Computes the checksum of the input, and thereby reads it sequentially into the page cache. */
-    record SumRows() implements Summing {
-        @Override
-        public void fetchValues(SharedValues values, BuildJob job) {}
-
-        @Override
-        public IntFunction<Long> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
-            return index -> {
-                PartitionState state = workspace.getPartitionState(index);
-                Partition partition = state.getPartition();
-                return state.readRows(reader -> reader.sumRows(partition.firstRow(), partition.rowCount()));
-            };
-        }
-    }
 
     /** Accumulates one training round for the open nodes {@code labels}, whose frozen neurons are {@code states}. */
     record Accumulate(int levelCount, int[] labels, List<byte[]> states)
@@ -161,8 +127,8 @@ sealed interface PartitionTask<T> {
         }
     }
 
-    /** Sorts the rows by shard and counts them. They go to scratch files, or to {@code pushTargets} if there are any. */
-    record SortByShard(int levelCount, List<String> pushTargets) implements Summing {
+    /** Sorts the rows by shard and returns their checksum. They go to scratch files, or to {@code pushTargets} if there are any. */
+    record SortByShard(int levelCount, List<String> pushTargets) implements PartitionTask<Long> {
         @Override
         public void fetchValues(SharedValues values, BuildJob job) {
             values.getLevels(job, levelCount);
@@ -171,14 +137,27 @@ sealed interface PartitionTask<T> {
 
         @Override
         public IntFunction<Long> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
-            return index -> {
-                if (pushTargets.isEmpty()) {
-                    workspace.getShuffleStore().getSortedPartition(job, levelCount, index);
-                } else {
-                    RowPush.pushPartition(node, workspace, job, levelCount, index, pushTargets);
-                }
-                return (long) workspace.getPartitionState(index).getPartition().rowCount();
-            };
+            return index -> pushTargets.isEmpty()
+                    ? workspace
+                            .getShuffleStore()
+                            .getSortedPartition(job, levelCount, index)
+                            .rowChecksum()
+                    : RowPush.pushPartition(node, workspace, job, levelCount, index, pushTargets);
+        }
+
+        @Override
+        public Long mergeResults(Long first, Long second) {
+            return first + second;
+        }
+
+        @Override
+        public byte[] encodeResult(Long result) {
+            return ByteBuffer.allocate(Long.BYTES).putLong(result).array();
+        }
+
+        @Override
+        public Long decodeResult(byte[] bytes) {
+            return ByteBuffer.wrap(bytes).getLong();
         }
     }
 }

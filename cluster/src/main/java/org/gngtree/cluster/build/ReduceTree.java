@@ -48,7 +48,9 @@ final class ReduceTree {
             BuildJob job = request.job().forwardFrom(node.getName());
             return task.encodeResult(reduceRemotely(workspace, job, task, request.partitions(), request.height()));
         }
-        if (task instanceof PartitionTask.SumRows) {
+        if (workspace.markStarted()) {
+            // The passes over the input are several times faster from the page cache.
+            node.scheduler().releaseUnusedMemory();
             rowExchange.openConnections(workspace);
         }
         IntFunction<T> function = task.prepareTask(node, workspace, request.job());

@@ -221,6 +221,7 @@ final class RowExchange {
         while (hasSpaceForMore(request, locations.size(), size)) {
             int partitionIndex = request.partitions().get(locations.size());
             locations.add(store.getSortedPartition(request.job(), request.levelCount(), partitionIndex)
+                    .segments()
                     .get(request.keys()[0]));
             size += locations.getLast().length();
         }

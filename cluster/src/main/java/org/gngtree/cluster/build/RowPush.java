@@ -31,15 +31,15 @@ final class RowPush {
         });
     }
 
-    /** Sends the segments of a partition to {@code builders}, where shard i belongs to builder i modulo their count. */
-    static void pushPartition(
+    /** Sends the segments of a partition to {@code builders}, where shard i belongs to builder i modulo their count, and returns its row checksum. */
+    static long pushPartition(
             NodeContext node,
             Workspace workspace,
             BuildJob job,
             int levelCount,
             int partitionIndex,
             List<String> builders) {
-        workspace.getShuffleStore().useSegments(job, levelCount, partitionIndex, producer -> {
+        return workspace.getShuffleStore().useSegments(job, levelCount, partitionIndex, (producer, rowChecksum) -> {
             Map<String, SortedMap<Integer, byte[]>> segmentsByBuilder = new TreeMap<>();
             AtomicInteger nextShardIndex = new AtomicInteger();
             node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
@@ -56,7 +56,7 @@ final class RowPush {
             List<Map.Entry<String, SortedMap<Integer, byte[]>>> messages =
                     new ArrayList<>(segmentsByBuilder.entrySet());
             Collections.rotate(messages, partitionIndex);
-            return node.tasks()
+            node.tasks()
                     .mapParallel(
                             messages,
                             CONCURRENCY,
@@ -68,6 +68,7 @@ final class RowPush {
                                                             message.getKey(),
                                                             PUSH,
                                                             new PushRequest(job, partitionIndex, message.getValue()))));
+            return rowChecksum;
         });
     }
 

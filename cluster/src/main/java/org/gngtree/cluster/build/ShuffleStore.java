@@ -8,11 +8,13 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shard.RowChecksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ShuffleStore {
     private final Workspace workspace;
     private final Semaphore sortPermits;
-    private final Memoizer<Integer, List<SegmentFile.Location>> sortedPartitions = new Memoizer<>();
+    private final Memoizer<Integer, SortedPartition> sortedPartitions = new Memoizer<>();
     private final Memoizer<Boolean, SegmentFile> inbox = new Memoizer<>();
     private final Map<InboxKey, SegmentFile.Location> inboxLocations = new ConcurrentHashMap<>();
     private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
@@ -35,11 +37,11 @@ final class ShuffleStore {
         this.sortPermits = new Semaphore(concurrency, true);
     }
 
-    /** Returns the segment of each shard in a partition, which is sorted on the first call. */
-    List<SegmentFile.Location> getSortedPartition(BuildJob job, int levelCount, int partitionIndex) {
+    /** Returns a partition, which is sorted on the first call. */
+    SortedPartition getSortedPartition(BuildJob job, int levelCount, int partitionIndex) {
         return sortedPartitions.getValue(
                 partitionIndex,
-                () -> useSegments(job, levelCount, partitionIndex, producer -> {
+                () -> useSegments(job, levelCount, partitionIndex, (producer, rowChecksum) -> {
                     long rowCount = workspace
                             .getPartitionState(partitionIndex)
                             .getPartition()
@@ -52,7 +54,7 @@ final class ShuffleStore {
                                 file.appendSegments(Scheduler.WorkClass.BACKGROUND, producer);
                         files.add(file);
                         workspace.getPartitionState(partitionIndex).clearCaches();
-                        return locations;
+                        return new SortedPartition(locations, rowChecksum);
                     } catch (RuntimeException error) {
                         file.close();
                         throw error;
@@ -65,15 +67,24 @@ final class ShuffleStore {
         sortedPartitions.removeKeys(index -> index == partitionIndex);
     }
 
-    /** Reads a partition into memory, and passes the producer of its segments to {@code action}. */
-    <T> T useSegments(BuildJob job, int levelCount, int partitionIndex, Function<SegmentFile.Producer, T> action) {
+    /** Reads a partition into memory, and passes the producer of its segments and its checksum to {@code action}. */
+    <T> T useSegments(
+            BuildJob job, int levelCount, int partitionIndex, BiFunction<SegmentFile.Producer, Long, T> action) {
         PartitionState state = workspace.getPartitionState(partitionIndex);
         Partition partition = state.getPartition();
         SharedValues.ShardMap shardMap = workspace.getValues().getShardMap(job);
         int[] labels = state.getLabels(job, levelCount);
         return Tasks.runWithPermit(sortPermits, () -> {
-            RowBlock rows = state.readRows(reader -> reader.readBlock(partition.firstRow(), partition.rowCount()));
-            return action.apply(sink -> RowSegments.splitByShard(rows, labels, shardMap, sink));
+            RowBlock rows = new RowBlock(workspace.getDimension(), partition.rowCount());
+            long rowChecksum = state.readRows(reader -> {
+                AtomicLong sum = new AtomicLong();
+                reader.forEachBlock(partition.firstRow(), partition.rowCount(), block -> {
+                    sum.addAndGet(RowChecksum.sumRows(block));
+                    rows.addRows(block);
+                });
+                return sum.get();
+            });
+            return action.apply(sink -> RowSegments.splitByShard(rows, labels, shardMap, sink), rowChecksum);
         });
     }
 
@@ -106,6 +117,9 @@ final class ShuffleStore {
     void deleteFiles() {
         files.forEach(file -> Tasks.tryAction("Deleting a scratch file", file::close));
     }
+
+    /** The segment of each shard, and the {@link RowChecksum} of the rows as they were read from the chunk. */
+    record SortedPartition(List<SegmentFile.Location> segments, long rowChecksum) {}
 
     private record InboxKey(int shardIndex, int partitionIndex) {}
 }

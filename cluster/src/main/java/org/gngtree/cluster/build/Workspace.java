@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Build;
@@ -14,6 +15,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one build on one node. All of it can be recomputed, so losing it costs time only. */
@@ -30,6 +32,7 @@ final class Workspace {
     private final Memoizer<Integer, ShardBuilder.Result> shardResults = new Memoizer<>();
     private final ExecutionPlan plan;
     private final ShuffleStore shuffleStore;
+    private final AtomicBoolean isStarted = new AtomicBoolean();
     private long cacheBytes;
 
     Workspace(NodeContext node, BlobStore store, Catalog catalog, long buildId) {
@@ -42,6 +45,11 @@ final class Workspace {
         this.values = new SharedValues(node);
         this.plan = specification.plan();
         this.shuffleStore = new ShuffleStore(this, node.getTaskSlotCount());
+    }
+
+    /** Returns true for the first call only. */
+    boolean markStarted() {
+        return isStarted.compareAndSet(false, true);
     }
 
     BlobStore getStore() {
@@ -74,6 +82,10 @@ final class Workspace {
         List<String> replicas = new ArrayList<>(
                 node.getCatalog().requireBlob(partition.chunk().blobName()).replicas());
         Collections.rotate(replicas, -partition.replicaOffset());
+        if (Hashes.combine(0, partitionIndex) < 0 && !replicas.isEmpty()) {
+            // Spreads the partitions of a failed worker over all its peers.
+            Collections.reverse(replicas.subList(1, replicas.size()));
+        }
         return node.peers().orderByHealth(replicas);
     }
 

@@ -98,8 +98,8 @@ public record Build(
     public record Progress(
             double fraction, String phase, @Nullable String waitingReason, Map<String, Double> phaseSeconds) {}
 
-    /** A stored upper tree with {@code levelCount} levels, and the checksum of the build's input. */
-    public record Checkpoint(int levelCount, long rowChecksum, Blob blob) {}
+    /** A stored upper tree with {@code levelCount} levels. */
+    public record Checkpoint(int levelCount, Blob blob) {}
 
     /** What is known about a build once it is final. */
     public record Outcome(

@@ -20,10 +20,14 @@ public final class MemberCommands {
         }
     }
 
-    /** Starts or stops draining a worker. At least {@code minWorkerCount} workers must remain to accept data. */
-    public record SetDraining(String worker, boolean draining, int minWorkerCount) implements Command {
+    /** Starts or stops draining a worker. At least {@code minWorkerCount} workers must remain to accept data. The key stops a delayed duplicate from undoing a later change. */
+    public record SetDraining(String key, String worker, boolean draining, int minWorkerCount) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("draining/" + key, "a draining change", () -> changeMember(editor));
+        }
+
+        private long changeMember(CatalogEditor editor) {
             Member member = editor.getBase().requireMember(worker);
             if (member.descriptor().role() != NodeRole.WORKER) {
                 throw new ApiException(ErrorCode.INVALID_REQUEST, "node '" + worker + "' is not a worker");

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +26,6 @@ import org.gngtree.cluster.runtime.ReplicatedLog;
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration SLOW_DURATION = Duration.ofMinutes(2);
-    /** At most one in this many healthy nodes counts as slow, so that false reports cannot cascade. */
-    private static final int NODES_PER_SLOW_NODE = 10;
 
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
@@ -39,7 +35,7 @@ public final class Leadership {
     private final long term;
     private final long startNanoTime;
     private final Map<String, ReceivedHeartbeat> heartbeats = new ConcurrentHashMap<>();
-    private final Map<String, Long> slowNanoTimes = new TreeMap<>();
+    private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private volatile Set<String> silentNodes = Set.of();
 
     public Leadership(NodeContext node, ReplicatedLog log, CatalogStateMachine stateMachine, long term) {
@@ -100,7 +96,10 @@ public final class Leadership {
         return new LeaderMethods.SyncReply(
                 stateMachine.createUpdate(request.revision(), request.historyHash()),
                 silentNodes,
-                updateSlowNodes(request.stragglers()));
+                slowNodeDetector.addReports(
+                        request.stragglers(),
+                        node.scheduler().getNanoTime(),
+                        getCatalog().members().size() - silentNodes.size()));
     }
 
     /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
@@ -142,21 +141,6 @@ public final class Leadership {
         return Optional.ofNullable(heartbeats.get(name))
                 .filter(received -> isAlive(name))
                 .map(ReceivedHeartbeat::heartbeat);
-    }
-
-    private synchronized Set<String> updateSlowNodes(Set<String> stragglers) {
-        int maxCount = (getCatalog().members().size() - silentNodes.size()) / NODES_PER_SLOW_NODE;
-        slowNanoTimes
-                .entrySet()
-                .removeIf(entry -> maxCount == 0
-                        || silentNodes.contains(entry.getKey())
-                        || node.tasks().hasElapsed(entry.getValue(), SLOW_DURATION));
-        for (String straggler : stragglers) {
-            if (slowNanoTimes.size() < maxCount) {
-                slowNanoTimes.putIfAbsent(straggler, node.scheduler().getNanoTime());
-            }
-        }
-        return new TreeSet<>(slowNanoTimes.keySet());
     }
 
     private <T> T awaitLog(CompletableFuture<T> future) {

@@ -281,7 +281,7 @@ final class NodeApi implements ClusterApi {
     public void setDraining(String worker, boolean draining) {
         int minWorkerCount =
                 Math.min(Placement.MAX_REPLICA_COUNT, node.settings().initialWorkerCount());
-        catalogClient.submitCommand(new MemberCommands.SetDraining(worker, draining, minWorkerCount));
+        catalogClient.submitCommand(new MemberCommands.SetDraining(resolveKey(null), worker, draining, minWorkerCount));
     }
 
     @Override

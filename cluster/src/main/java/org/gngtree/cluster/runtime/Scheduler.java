@@ -25,6 +25,9 @@ public interface Scheduler {
     /** Returns cumulative figures, which are used only for reporting. */
     ProcessorUsage getProcessorUsage();
 
+    /** Starts to return unused heap to the operating system, which can then use it to cache files. */
+    void releaseUnusedMemory();
+
     /** Runs {@code task} on a new virtual thread. */
     void startThread(Runnable task);
 

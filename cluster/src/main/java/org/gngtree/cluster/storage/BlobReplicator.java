@@ -97,7 +97,7 @@ public final class BlobReplicator {
             startTargets();
             mailbox.runUntil(
                     () -> placement.isSufficient(holders), STRAGGLER_POLICY.getCheckInterval(), this::startTargets);
-            startNanoTimes.keySet().forEach(node.catalogClient()::reportStraggler);
+
             return blob.withReplicas(holders);
         }
 

@@ -82,6 +82,12 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return new ProcessorUsage(system.getProcessCpuTime() / 1e9, idleSeconds);
     }
 
+    /** The launcher makes an explicit collection concurrent, and has the heap shrink at its end. */
+    @Override
+    public void releaseUnusedMemory() {
+        diskPool.execute(System::gc);
+    }
+
     @Override
     public void startThread(Runnable task) {
         virtualThreads.newThread(task).start();

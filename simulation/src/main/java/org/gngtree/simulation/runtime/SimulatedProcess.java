@@ -123,6 +123,9 @@ public final class SimulatedProcess implements Scheduler {
     }
 
     @Override
+    public void releaseUnusedMemory() {}
+
+    @Override
     public void startThread(Runnable task) {
         new ThreadScheduler(task).thread.start();
     }

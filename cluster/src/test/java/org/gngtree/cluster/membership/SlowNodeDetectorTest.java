@@ -1,0 +1,34 @@
+package org.gngtree.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SlowNodeDetectorTest {
+    private final SlowNodeDetector detector = new SlowNodeDetector();
+
+    @Test
+    void marksANodeAfterThreeRecentReportsAndClearsItLater() {
+        assertThat(addReportsAt(0, "a")).isEmpty();
+        assertThat(addReportsAt(40, "a")).isEmpty();
+        assertThat(addReportsAt(41, "a")).isEmpty();
+        assertThat(addReportsAt(42, "a")).containsExactly("a");
+        assertThat(addReportsAt(160)).containsExactly("a");
+        assertThat(addReportsAt(163)).isEmpty();
+    }
+
+    @Test
+    void marksAtMostOneInTwelveNodes() {
+        addReportsAt(0, "a", "b", "c");
+        addReportsAt(1, "a", "b", "c");
+
+        assertThat(addReportsAt(2, "a", "b", "c")).hasSize(2);
+    }
+
+    private Set<String> addReportsAt(int seconds, String... stragglers) {
+        return detector.addReports(
+                Set.of(stragglers), Duration.ofSeconds(seconds).toNanos(), 24);
+    }
+}
