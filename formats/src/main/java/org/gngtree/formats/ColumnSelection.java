@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
  *
  * @param labelIndex -1 if there is no label column
  */
-record ColumnSelection(int[] vectorIndexes, int labelIndex) {
+record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelIndex) {
     static final String ADVICE = "select columns with --vector-column, --label-column or --ignore-column";
 
     /** The columns that pandas and R write for their row index. */
@@ -37,7 +38,7 @@ record ColumnSelection(int[] vectorIndexes, int labelIndex) {
                 indexes[position] =
                         findColumn(location, names, options.vectorColumns().get(position));
             }
-            return new ColumnSelection(indexes, labelIndex);
+            return createSelection(names, indexes, labelIndex);
         }
         BitSet remaining = new BitSet();
         for (int index = 0; index < names.size(); index++) {
@@ -56,7 +57,7 @@ record ColumnSelection(int[] vectorIndexes, int labelIndex) {
                             + "' both hold lists; select one with --vector-column");
         }
         if (listIndexes.length == 1) {
-            return new ColumnSelection(listIndexes, labelIndex);
+            return createSelection(names, listIndexes, labelIndex);
         }
         int[] indexes = remaining.stream().toArray();
         for (int index : indexes) {
@@ -67,7 +68,12 @@ record ColumnSelection(int[] vectorIndexes, int labelIndex) {
                                 + ADVICE);
             }
         }
-        return new ColumnSelection(indexes, labelIndex);
+        return createSelection(names, indexes, labelIndex);
+    }
+
+    private static ColumnSelection createSelection(List<String> names, int[] indexes, int labelIndex) {
+        return new ColumnSelection(
+                indexes, Arrays.stream(indexes).mapToObj(names::get).toList(), labelIndex);
     }
 
     /** Returns the index of {@code name}, preferring the exact letter case, or -1. */

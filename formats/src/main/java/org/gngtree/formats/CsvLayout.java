@@ -38,13 +38,13 @@ record CsvLayout(
         char separator = detectSeparator(prefix);
         List<List<String>> sample = parseSample(prefix, separator);
         int headerIndex = findHeader(location, sample, options);
-        int dataIndex = headerIndex >= 0 ? headerIndex + 1 : findFirstValues(sample);
+        int dataIndex = Math.max(headerIndex + 1, findFirstValues(sample));
         if (dataIndex == sample.size()) {
             throw new InvalidVectorFileException(
                     location,
                     sample.isEmpty() || headerIndex >= 0
                             ? "has no rows"
-                            : "has no numbers in its first records; it must be UTF-8 text, or have a byte order mark,"
+                            : "has no rows: its first records hold no number. It must be UTF-8 text, or have a byte order mark,"
                                     + " with fields separated by commas, semicolons, tabs, bars or spaces");
         }
         List<String> firstRow = sample.get(dataIndex);
@@ -132,6 +132,14 @@ record CsvLayout(
         List<String> textNames = options.listNamedColumns().stream()
                 .filter(name -> !DecimalNumbers.isNumber(name))
                 .toList();
+        for (int index = valuesIndex - 1; index >= 0 && !textNames.isEmpty(); index--) {
+            List<String> candidate = sample.get(index);
+            // A row of units can lie between the header and the values.
+            if (candidate.size() >= values.size()
+                    && textNames.stream().allMatch(name -> ColumnSelection.indexOfName(candidate, name) >= 0)) {
+                return index;
+            }
+        }
         if (valuesIndex > 0) {
             List<String> previous = sample.get(valuesIndex - 1);
             if (previous.size() >= values.size() || (previous.size() > 1 && previous.size() == values.size() - 1)) {

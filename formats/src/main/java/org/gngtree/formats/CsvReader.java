@@ -13,12 +13,16 @@ import org.gngtree.formats.storage.InputFile;
 final class CsvReader extends RecordReader {
     private static final Pattern LIST_SEPARATOR = Pattern.compile("\\s*,\\s*|\\s+");
 
+    private static final Pattern SUMMARY_LABEL = Pattern.compile("(?i)((grand )?totals?|sum|average|mean):?");
+
     private final CsvLayout layout;
     private final CsvRecords records;
+    private List<String> lastFields = List.of();
 
     private CsvReader(InputFile input, CsvLayout layout) throws IOException {
         super(input.getLocation());
         this.layout = layout;
+        setColumnNames(layout.columns().vectorNames());
         records = new CsvRecords(Channels.newInputStream(input.openChannel()), layout.separator());
         for (int index = 0; index < layout.preambleRecordCount(); index++) {
             records.readRecord();
@@ -81,11 +85,29 @@ final class CsvReader extends RecordReader {
 
     private List<String> readFields() throws InvalidVectorFileException {
         try {
-            return records.readRecord();
+            List<String> fields = records.readRecord();
+            if (fields.isEmpty()) {
+                checkLastRow();
+            }
+            lastFields = fields;
+            return fields;
         } catch (CsvParseException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
             throw new InvalidVectorFileException(
                     location, getRowNumber(), "is truncated or has invalid quotes: " + cause.getMessage());
+        }
+    }
+
+    /** A row of totals is well-formed if the table has a text column, so only its label reveals it. */
+    private void checkLastRow() throws InvalidVectorFileException {
+        for (String field : lastFields) {
+            if (SUMMARY_LABEL.matcher(CsvRecords.stripField(field)).matches()) {
+                throw new InvalidVectorFileException(
+                        location,
+                        getRowNumber() - 1,
+                        "is the last one and is labelled '" + field
+                                + "', like a summary of the others; remove it or, if it is a vector, move it up");
+            }
         }
     }
 

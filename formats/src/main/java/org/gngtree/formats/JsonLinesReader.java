@@ -31,7 +31,7 @@ final class JsonLinesReader extends RecordReader {
     private final JsonParser parser;
     private final ReadOptions options;
     private final Map<String, Object> fields = new LinkedHashMap<>();
-    private List<String> vectorFields = List.of();
+
     private @Nullable String labelField;
     private double[] numbers = new double[64];
     private long lineNumber;
@@ -105,10 +105,10 @@ final class JsonLinesReader extends RecordReader {
             parser.nextToken();
             fields.put(name, readValue());
         }
-        if (vectorFields.isEmpty()) {
+        if (getColumnNames().isEmpty()) {
             selectFields();
         }
-        for (String name : vectorFields) {
+        for (String name : getColumnNames()) {
             Object value = getField(name);
             if (value instanceof double[] vector) {
                 Arrays.stream(vector).forEach(this::addValue);
@@ -136,8 +136,7 @@ final class JsonLinesReader extends RecordReader {
         Predicate<Object> isList = value -> value instanceof double[] vector && vector.length > 0;
         ColumnSelection columns = ColumnSelection.selectColumns(
                 location, names, index -> isList.test(fields.get(names.get(index))), options);
-        vectorFields =
-                Arrays.stream(columns.vectorIndexes()).mapToObj(names::get).toList();
+        setColumnNames(columns.vectorNames());
         labelField = columns.labelIndex() < 0 ? null : names.get(columns.labelIndex());
     }
 

@@ -3,12 +3,11 @@ package org.gngtree.formats;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.util.concurrent.locks.ReentrantLock;
 import org.gngtree.formats.storage.InputFile;
 
-/** Serves Hardwood's range reads. A range can be a whole column chunk, so a local one is mapped, not copied. */
+/** Serves Hardwood's range reads.  */
 final class ParquetInput implements dev.hardwood.InputFile {
     private final String location;
     private final SeekableByteChannel channel;
@@ -27,15 +26,15 @@ final class ParquetInput implements dev.hardwood.InputFile {
         if (position < 0 || byteCount < 0 || position + byteCount > channel.size()) {
             throw new EOFException("the range of " + byteCount + " bytes at " + position + " is outside the file");
         }
-        if (channel instanceof FileChannel file) {
-            return file.map(FileChannel.MapMode.READ_ONLY, position, byteCount);
-        }
+
         ByteBuffer buffer = ByteBuffer.allocate(byteCount);
         lock.lock();
         try {
             channel.position(position);
             while (buffer.hasRemaining()) {
-                channel.read(buffer);
+                if (channel.read(buffer) < 0) {
+                    throw new EOFException("the file is truncated at " + channel.size() + " bytes");
+                }
             }
         } finally {
             lock.unlock();

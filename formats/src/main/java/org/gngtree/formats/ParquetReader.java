@@ -6,6 +6,8 @@ import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class ParquetReader extends RecordReader {
     private static final int DECODER_THREAD_COUNT = 2;
     private static final int BATCH_RECORD_COUNT = 512;
+    private static final int RANGE_BYTES = 4 << 20;
+
+    /** Hardwood announces its SIMD support at level INFO. The field keeps the weakly held logger alive. */
+    private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+    static {
+        LIBRARY_LOGGER.setLevel(Level.WARNING);
+        // By default Hardwood fetches and prefetches ranges of 128 MiB, and only these properties change that.
+        System.setProperty("hardwood.internal.sequentialChunkSize", String.valueOf(RANGE_BYTES));
+        System.setProperty("hardwood.internal.maxCoalescedBytes", String.valueOf(RANGE_BYTES));
+    }
 
     private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
     private final ParquetInput input;
@@ -69,7 +82,9 @@ final class ParquetReader extends RecordReader {
             }
             return hasRecord;
         } catch (RuntimeException exception) {
-            throw createRowError("cannot be read: its row group is damaged or unsupported: " + exception.getMessage());
+            throw createRowError(
+                    "cannot be read: its row group is damaged, or its codec is not Snappy, Zstandard, gzip or LZ4: "
+                            + exception.getMessage());
         }
     }
 
@@ -114,6 +129,7 @@ final class ParquetReader extends RecordReader {
                 names,
                 index -> schemas.get(index).maxRepetitionLevel() == 1 && ParquetColumn.isNumeric(schemas.get(index)),
                 options);
+        setColumnNames(selection.vectorNames());
         for (int index : selection.vectorIndexes()) {
             if (schemas.get(index).maxRepetitionLevel() > 1 || !ParquetColumn.isNumeric(schemas.get(index))) {
                 throw new InvalidVectorFileException(

@@ -11,6 +11,7 @@ abstract class RecordReader implements RowReader {
 
     private final float[] values = new float[RowBlock.MAX_DIMENSION];
     private @Nullable String label;
+    private List<String> columnNames = List.of();
     private int valueCount;
     private int dimension;
     private long rowNumber;
@@ -51,6 +52,10 @@ abstract class RecordReader implements RowReader {
         valueCount++;
     }
 
+    final void setColumnNames(List<String> names) {
+        columnNames = names;
+    }
+
     final void setLabel(String newLabel) {
         label = newLabel;
     }
@@ -63,6 +68,11 @@ abstract class RecordReader implements RowReader {
         long lineNumber = getLineNumber();
         return new InvalidVectorFileException(
                 location, rowNumber, (lineNumber > 0 ? "(line " + lineNumber + ") " : "") + problem);
+    }
+
+    @Override
+    public final List<String> getColumnNames() {
+        return columnNames;
     }
 
     @Override

@@ -22,6 +22,11 @@ interface RowReader extends Closeable {
 
     int getDimension();
 
+    /** Returns the names of the columns that form the vector, if the format has any. */
+    default List<String> getColumnNames() {
+        return List.of();
+    }
+
     /** Returns the number of rows in the file. A text format consumes the file to count them. */
     long countRows() throws IOException;
 

@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.formats.storage.InputFile;
 
-/** An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}. */
-public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount) {
+/**
+ * An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}.
+ *
+ * @param columnNames the columns that form the vector, if they are known and named
+ */
+public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
     /** Checks the header and the size of a binary file, or counts the rows of a text file. */
     public static VectorFile inspectFile(InputFile input, ReadOptions options) throws IOException {
         try (RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options)) {
-            return new VectorFile(input, options, reader.getDimension(), reader.countRows());
+            return new VectorFile(input, options, reader.getDimension(), reader.countRows(), reader.getColumnNames());
         }
     }
 

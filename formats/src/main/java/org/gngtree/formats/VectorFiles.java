@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
@@ -50,6 +53,7 @@ public final class VectorFiles implements RowSource {
                                 + first.input().getLocation() + " has dimension " + first.dimension());
             }
         }
+        checkColumnOrder(files);
         return new VectorFiles(files);
     }
 
@@ -93,6 +97,20 @@ public final class VectorFiles implements RowSource {
                         filledRowCount = 0;
                     }
                 }
+            }
+        }
+    }
+
+    /** Axes follow the order of the columns, so the same names in another order would mix them up. */
+    private static void checkColumnOrder(List<VectorFile> files) throws InvalidVectorFileException {
+        Map<Set<String>, VectorFile> firstFiles = new HashMap<>();
+        for (VectorFile file : files) {
+            VectorFile first = firstFiles.computeIfAbsent(Set.copyOf(file.columnNames()), _ -> file);
+            if (!first.columnNames().equals(file.columnNames())) {
+                throw new InvalidVectorFileException(
+                        file.input().getLocation(),
+                        "has the columns of " + first.input().getLocation()
+                                + " in another order; list them with --vector-column");
             }
         }
     }

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,10 +92,11 @@ class TextFormatsTest {
                 Arguments.of("a.csv", "1,2,3\n1,,3\n", "row 1 (line 2) has no value"),
                 Arguments.of("a.csv", "1,2\n3f,4\n", "'3f'"),
                 Arguments.of("a.csv", "1,2\n1e39,4\n", "row 1 has Infinity"),
-                Arguments.of("a.csv", "x,y\n1,2\nTotal,1,2\n", "row 1 (line 3) has 3 fields"),
+                Arguments.of("a.csv", "x,y\n1,2\n0,1,2\n", "row 1 (line 3) has 3 fields"),
                 Arguments.of("a.csv", "x,y\n\"1\",5,6\n", "the header has 2"),
                 Arguments.of("a.csv", "1,2\n3,\"4", "row 1 is truncated"),
                 Arguments.of("a.csv", "", "has no rows"),
+                Arguments.of("a.csv", "x,y\n", "has no rows"),
                 Arguments.of("a.jsonl", "[[1,2],[3,4]]", "without an enclosing array"),
                 Arguments.of("a.jsonl", "{\"a\":[1],\"b\":[2]}", "--vector-column"),
                 Arguments.of("a.jsonl", "{\"a\":[1]}\n{\"b\":[2]}", "row 1 (line 2) has no field 'a'"),
@@ -115,6 +118,27 @@ class TextFormatsTest {
 
         assertThat(readValues("a.csv", "0;1;2\n1,500;-2;9\n0,250;4000;9\n", StandardCharsets.UTF_8, options))
                 .isEqualTo(EXPECTED_VALUES);
+    }
+
+    @Test
+    void skipsUnitsAndRefusesTotals() throws IOException {
+        String table = "name,x,y\n,mm,mm\nsum,1.5,-2\nb,0.25,4000\n";
+        ReadOptions options = SampleRows.selectLabels("name");
+
+        assertThat(readValues("a.csv", table, StandardCharsets.UTF_8, options)).isEqualTo(EXPECTED_VALUES);
+        assertThatThrownBy(() -> readValues("a.csv", table + "Total,1.75,3998\n,,\n", StandardCharsets.UTF_8, options))
+                .hasMessageContainingAll("row 2", "summary");
+    }
+
+    @Test
+    void reorderedColumnsMustBeNamed() throws IOException {
+        List<InputFile> files = List.of(
+                LocalFile.describeFile(Files.writeString(directory.resolve("a.csv"), "x,y\n1.5,-2\n")),
+                LocalFile.describeFile(Files.writeString(directory.resolve("b.csv"), "y,x\n4000,0.25\n")));
+        ReadOptions options = new ReadOptions(List.of("x", "y"), List.of(), null, null, null);
+
+        assertThatThrownBy(() -> VectorFiles.open(files, ReadOptions.DEFAULT)).hasMessageContaining("in another order");
+        assertThat(SampleRows.readValues(VectorFiles.open(files, options))).isEqualTo(EXPECTED_VALUES);
     }
 
     @Test

@@ -151,7 +151,7 @@ public final class FileLoader {
                     file.location() + " has " + input.getRevision() + " on " + node.getName() + ", but the client saw "
                             + file.revision());
         }
-        return new VectorFile(input, task.options(), dimension, file.rowCount()).openCursor();
+        return new VectorFile(input, task.options(), dimension, file.rowCount(), List.of()).openCursor();
     }
 
     private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
