@@ -38,6 +38,11 @@ final class TextFormatter {
             } else if (value.isArray() && !value.isEmpty()) {
                 lines.add(field.getKey() + ":");
                 value.forEach(element -> lines.add(COLUMN_GAP + formatValue(element)));
+            } else if (value.isObject()
+                    && !value.isEmpty()
+                    && value.valueStream().allMatch(JsonNode::isObject)) {
+                lines.add(field.getKey() + ":");
+                formatObject(value, tableColumns).lines().forEach(line -> lines.add(COLUMN_GAP + line));
             } else {
                 lines.add(field.getKey() + ": " + formatValue(value));
             }
@@ -66,7 +71,8 @@ final class TextFormatter {
         }
         if (value.isObject()) {
             return value.propertyStream()
-                    .map(field -> field.getKey() + "=" + formatValue(field.getValue()))
+                    .map(field -> (field.getValue().isObject() ? "%s=(%s)" : "%s=%s")
+                            .formatted(field.getKey(), formatValue(field.getValue())))
                     .collect(Collectors.joining(" "));
         }
         if (value.isArray()) {
