@@ -24,7 +24,7 @@ export async function refreshBuilds() {
   const queuedCount = builds.filter((build) => build.state === 'queued').length;
   setContent('queue-summary', `${running ? 1 : 0} running, ${queuedCount} queued`);
   return [running
-    ? [`Build ${running.id}`, `${formatProgress(running)} ${running.phase}`, running.waiting_reason ? 'warning' : 'active']
+    ? [`Build ${running.id}`, `${formatProgress(running)} · ${running.phase}`, running.waiting_reason ? 'warning' : 'active']
     : ['Build', 'idle']];
 }
 
@@ -34,7 +34,7 @@ export async function refreshSchedules() {
     ['Scheduled dataset', (schedule) => schedule.dataset, 'text'],
     ['Cron', (schedule) => createElement('code', {}, schedule.cron)],
     ['Time zone', (schedule) => schedule.time_zone],
-    ['Next due', (schedule) => formatTime(schedule.next_due_time)],
+    ['Next due, your time', (schedule) => formatTime(schedule.next_due_time)],
     ['Status', createScheduleStatus, 'text'],
   ], schedules));
 }
@@ -67,7 +67,7 @@ function describeProgress(build) {
     case 'running':
       return createElement('span', {},
         createElement('progress', { value: build.progress }),
-        `${formatProgress(build)} ${build.phase}`,
+        `${formatProgress(build)} · ${build.phase}`,
         build.waiting_reason && createElement('p', { className: 'notice warning' }, build.waiting_reason));
     case 'committed':
       return `version ${build.version} in ${formatSeconds(build.elapsed_seconds)}`;

@@ -7,9 +7,11 @@ import { compareNames, formatSeconds, sumValues } from './format.js';
 
 /** By the first word of a span's name. Later kinds are drawn over earlier ones, so computation covers waiting. */
 const KIND_COLORS = new Map([
-  ['Other', '#a9b4c4'], ['Replicate', '#c3a6e8'], ['Pull', '#f2c069'], ['Sync', '#e8906b'],
-  ['Write', '#45b5aa'], ['Train', '#6fbf73'], ['Build', '#4479e0'],
+  ['Other', '#cdd4de'], ['Replicate', '#c3a6e8'], ['Pull', '#f2c069'], ['Sync', '#e8906b'],
+  ['Scan', '#8fa3bd'], ['Assign', '#b5d67a'], ['Sort', '#dd8fb8'], ['Write', '#45b5aa'], ['Train', '#4f9f5a'],
+  ['Build', '#4479e0'],
 ]);
+const KINDS_OF_PARTITION_TASKS = { SumRows: 'Scan', Accumulate: 'Train', TakeCensus: 'Assign', SortByShard: 'Sort' };
 const LABEL_WIDTH = 96;
 const LABEL_HEIGHT = 13;
 const PHASE_HEIGHT = 24;
@@ -17,8 +19,9 @@ const AXIS_HEIGHT = 20;
 const TARGET_ROWS_HEIGHT = 600;
 const MAX_LISTED_STRAGGLER_COUNT = 8;
 
-/** A straggler finishes its tasks later than the median worker by this fraction of the build's duration. */
-const STRAGGLER_FRACTION = 0.1;
+/** A straggler finishes its tasks later than the median worker by a fraction of the build's duration, and by 0.5 s. */
+const STRAGGLER_FRACTION = 0.05;
+const MIN_STRAGGLER_SECONDS = 0.5;
 
 /** Every node answers a profile request, so a running build is sampled less often in a larger cluster. */
 const MIN_REFRESH_MILLIS = 2000;
@@ -59,7 +62,7 @@ function getEndSeconds(span) {
 
 function getKind(span) {
   const word = span.name.split(' ')[0];
-  return KIND_COLORS.has(word) ? word : 'Other';
+  return KIND_COLORS.has(word) ? word : KINDS_OF_PARTITION_TASKS[word] ?? 'Other';
 }
 
 function createModel(profile) {
@@ -75,7 +78,7 @@ function createModel(profile) {
   const medianSeconds = finishTimes[(finishTimes.length - 1) >> 1] ?? 0;
   for (const worker of workers) {
     worker.delaySeconds = worker.finishSeconds - medianSeconds;
-    worker.isStraggler = worker.delaySeconds > STRAGGLER_FRACTION * durationSeconds;
+    worker.isStraggler = worker.delaySeconds > Math.max(MIN_STRAGGLER_SECONDS, STRAGGLER_FRACTION * durationSeconds);
   }
   return {
     workers,
@@ -202,3 +205,4 @@ canvas.onmousemove = showTooltip;
 canvas.onmouseleave = () => { tooltip.hidden = true; };
 order.onchange = drawTimeline;
 addEventListener('resize', drawTimeline);
+matchMedia('(prefers-color-scheme: dark)').onchange = drawTimeline;

@@ -4,7 +4,7 @@ import { callApi, getDatasetPath } from './api.js';
 import { createElement, createErrorNotice, createLink, getElement, setContent } from './dom.js';
 import { formatCompactCount, formatCount, sumValues } from './format.js';
 
-const MIN_CAPTION_WIDTH = 62;
+const MIN_CAPTION_WIDTH = 44;
 const MIN_CAPTION_HEIGHT = 24;
 
 const map = getElement('tree-map');
@@ -20,7 +20,7 @@ export async function showTree(target) {
     return;
   }
   shownKey = key;
-  setContent('tree-title', target ? `${target.dataset}, version ${target.version}` : 'No dataset has a version.');
+  setContent('tree-title', target ? `${target.dataset}, version ${target.version}. Area shows rows; click a tile to descend.` : 'No dataset has a version.');
   if (target) {
     await showNode(target, []);
   } else {
@@ -56,11 +56,12 @@ function renderNode(target, path, node, childNodes) {
     ['›', createLink(`child ${index}`, () => showNode(target, path.slice(0, depth + 1)))]));
   const children = node.children.map((child, position) => ({ ...child, children: childNodes[position]?.children ?? [] }));
   const bounds = { x: 0, y: 0, width: map.clientWidth, height: map.clientHeight };
-  map.replaceChildren(...layOutTiles(children, bounds).map((tile) =>
-    createTile(tile, bounds, () => showNode(target, [...path, tile.child.index]))));
+  const tiles = layOutTiles(children, bounds).map((tile) =>
+    createTile(tile, bounds, () => showNode(target, [...path, tile.child.index])));
+  map.replaceChildren(...(tiles.length > 0 ? tiles : [createElement('p', { className: 'leaf' }, 'This node is a leaf.')]));
   setContent('tree-details', [
     `${formatCount(node.row_count)} rows`,
-    node.children.length === 0 ? 'a leaf' : `${node.children.length} children`,
+    node.children.length > 0 && `${node.children.length} children`,
     node.row_count > 0 && `ids ${formatCount(node.min_id)} to ${formatCount(node.max_id)}`,
     node.radius !== undefined && `radius ${node.radius.toPrecision(3)}`,
     node.workers && `shard ${node.shard} on ${node.workers.join(', ')}`,
@@ -77,9 +78,9 @@ function createTile(tile, bounds, onclick) {
     style: { ...getPosition(subtile, innerBounds), '--lightness': `${58 + (subtile.child.index * 7) % 23}%` },
   }));
   const hasCaption = width >= MIN_CAPTION_WIDTH && height >= MIN_CAPTION_HEIGHT;
-  const style = { ...getPosition(tile, bounds), '--hue': 165 + (child.index * 47) % 120 };
+  const style = { ...getPosition(tile, bounds), '--hue': 170 + (child.index * 47) % 85 };
   return createElement('button', { type: 'button', className: 'tile', title, ariaLabel: title, onclick, style },
-    hasCaption ? createElement('span', { className: 'caption' }, `${child.index} · ${formatCompactCount(child.row_count)}`) : null,
+    hasCaption ? createElement('span', { className: 'caption' }, formatCompactCount(child.row_count)) : null,
     ...subtiles);
 }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.api.NodeRole;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
@@ -100,11 +102,12 @@ class MonitoringIT {
                     200,
                     "tiny");
             String importRequest = "{\"dimension\": 1, \"expected_row_count\": 2}";
-            api.callOperation(
-                    "abortImport",
-                    "",
-                    204,
-                    api.callOperation("beginImport", importRequest, 200, "tiny").get("id"));
+            JsonNode abortedId =
+                    api.callOperation("beginImport", importRequest, 200, "tiny").get("id");
+            Path file = Files.writeString(directory.resolve("rows.jsonl"), "[1]\n[2]\n");
+            var files = Map.of("files", List.of(new LoadRequest.SourceFile("rows.jsonl", file.toString(), null, 2)));
+            api.callOperation("loadFiles", ApiJson.MAPPER.writeValueAsString(files), 204, abortedId);
+            api.callOperation("abortImport", "", 204, abortedId);
             JsonNode importId =
                     api.callOperation("beginImport", importRequest, 200, "tiny").get("id");
             api.callOperation("uploadChunk", "AAAABBBB", 204, importId, 0, "two.fbin");
@@ -183,6 +186,8 @@ class MonitoringIT {
 
             ProcessHandle.of(nodes.get(2).get("pid").asLong()).orElseThrow().destroyForcibly();
             browser.awaitText("#nodes tbody tr:first-child", "worker-1down");
+            client.submitBuild("prints", new BuildRequest(null, null, null), null);
+            browser.awaitText("#builds tbody tr:first-child", "worker");
 
             browser.clickElement("#sign-out");
             signIn(browser, cluster.readQueryToken());

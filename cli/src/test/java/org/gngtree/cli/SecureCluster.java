@@ -38,6 +38,7 @@ final class SecureCluster {
                         "127.0.0.1:" + (port + 6))
                 .assertSuccess();
         return launcher.withVariable("GNGTREE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")
+                .withVariable("GNGTREE_IMPORT_SOURCES", directory.getParent())
                 .runCommand("cluster", "start", "--directory", directory, "--json")
                 .parseJson();
     }
