@@ -8,10 +8,10 @@ import { compareNames, formatSeconds, sumValues } from './format.js';
 /** By the first word of a span's name. Later kinds are drawn over earlier ones, so computation covers waiting. */
 const KIND_COLORS = new Map([
   ['Other', '#cdd4de'], ['Replicate', '#c3a6e8'], ['Pull', '#f2c069'], ['Sync', '#e8906b'],
-  ['Scan', '#8fa3bd'], ['Assign', '#b5d67a'], ['Sort', '#dd8fb8'], ['Write', '#45b5aa'], ['Train', '#4f9f5a'],
+  ['Assign', '#b5d67a'], ['Sort', '#dd8fb8'], ['Write', '#45b5aa'], ['Train', '#4f9f5a'],
   ['Build', '#4479e0'],
 ]);
-const KINDS_OF_PARTITION_TASKS = { SumRows: 'Scan', Accumulate: 'Train', TakeCensus: 'Assign', SortByShard: 'Sort' };
+const KINDS_OF_PARTITION_TASKS = { Accumulate: 'Train', TakeCensus: 'Assign', SortByShard: 'Sort' };
 const LABEL_WIDTH = 96;
 const LABEL_HEIGHT = 13;
 const PHASE_HEIGHT = 24;
