@@ -87,9 +87,9 @@ final class PartitionState {
 
     private int[] advanceLabels(int[] labels, List<Level> levels) {
         return readRows(reader -> {
-            for (int start = 0; start < labels.length; start += reader.getBlockRowCount()) {
-                int[] blockLabels =
-                        Arrays.copyOfRange(labels, start, Math.min(labels.length, start + reader.getBlockRowCount()));
+            int blockRowCount = reader.getBlockRowCount(levels.getLast().getPreferredRowCount());
+            for (int start = 0; start < labels.length; start += blockRowCount) {
+                int[] blockLabels = Arrays.copyOfRange(labels, start, Math.min(labels.length, start + blockRowCount));
                 if (Arrays.stream(blockLabels).anyMatch(levels.getFirst()::splitsLabel)) {
                     RowBlock block = reader.readBlock(partition.firstRow() + start, blockLabels.length);
                     levels.forEach(level -> level.advanceLabels(block, blockLabels));

@@ -14,6 +14,8 @@ public final class ChunkReader {
     /** Fits the processor's second-level cache. */
     private static final int BLOCK_BYTES = 256 << 10;
 
+    private static final int MAX_BLOCK_BYTES = 8 << 20;
+
     private final ChunkFile file;
     private final Chunk chunk;
     private final int dimension;
@@ -36,6 +38,11 @@ public final class ChunkReader {
     /** Returns the number of rows that are best read at once. */
     public int getBlockRowCount() {
         return BLOCK_BYTES / Float.BYTES / dimension;
+    }
+
+    /** Returns the number of rows to read at once for work that is efficient from {@code preferredRowCount} rows. */
+    public int getBlockRowCount(int preferredRowCount) {
+        return Math.clamp(preferredRowCount, getBlockRowCount(), MAX_BLOCK_BYTES / Float.BYTES / dimension);
     }
 
     /** Returns rows of the chunk in a block that the next call overwrites. */

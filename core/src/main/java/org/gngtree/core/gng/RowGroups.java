@@ -31,13 +31,11 @@ public final class RowGroups {
         return starts;
     }
 
-    /** Returns the size of each group at the index of the group plus one. */
+    /** Returns the size of each group at the index of the group plus one, which is 0 for {@link #NO_GROUP}. */
     private static int[] countRows(int[] groups, int groupCount) {
         int[] counts = new int[groupCount + 1];
         for (int group : groups) {
-            if (group != NO_GROUP) {
-                counts[group + 1]++;
-            }
+            counts[group + 1]++;
         }
         return counts;
     }

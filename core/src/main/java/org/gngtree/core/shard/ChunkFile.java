@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
@@ -14,6 +15,7 @@ import org.gngtree.core.io.FloatCodec;
 import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of input rows without ids. Rows are checksummed in blocks of about 1 KiB, so reading a sparse sample
@@ -26,6 +28,7 @@ public final class ChunkFile implements Closeable {
     private final ByteSource source;
     private final int dimension;
     private final BlockLayout layout;
+    private final AtomicReference<@Nullable RecordReader> spareReader = new AtomicReference<>();
 
     private ChunkFile(ByteSource source, int dimension, BlockLayout layout) {
         this.source = source;
@@ -79,17 +82,22 @@ public final class ChunkFile implements Closeable {
     /** Reads consecutive rows to the start of {@code destination}. */
     public void readRows(int firstRow, int rowCount, float[] destination) throws IOException {
         Objects.checkFromIndexSize(firstRow, rowCount, getRowCount());
-        RecordReader reader = new RecordReader();
+        // Taking the spare reader saves allocating and zeroing its buffer.
+        RecordReader reader = Objects.requireNonNullElseGet(spareReader.getAndSet(null), RecordReader::new);
+        int blockRowCount = layout.getBlockRecordCount();
         int endRow = firstRow + rowCount;
         for (int row = firstRow; row < endRow; ) {
             int loadEnd = row + Math.min(endRow - row, RecordReader.getMaxLoadCount(layout));
             reader.loadRecords(source, layout, row, loadEnd);
-            for (; row < loadEnd; row++) {
+            while (row < loadEnd) {
+                int count = Math.min(loadEnd - row, blockRowCount - row % blockRowCount);
                 int offset = reader.locateRecord(row);
                 FloatCodec.decodeFloats(
-                        reader.getBytes(), offset, destination, (row - firstRow) * dimension, dimension);
+                        reader.getBytes(), offset, destination, (row - firstRow) * dimension, count * dimension);
+                row += count;
             }
         }
+        spareReader.set(reader);
     }
 
     /** Closes the source. */

@@ -78,6 +78,7 @@ final class RowEncoder {
 
     /** Appends each value's offset to a little-endian bit stream at {@code packedRows[start]}, and returns its size. */
     private int packRow(float[] values, int valueOffset, byte[] codes, int codeOffset, int codeStride, int start) {
+        byte[] destination = packedRows;
         int position = start;
         long pendingBits = 0;
         int pendingCount = 0;
@@ -89,7 +90,7 @@ final class RowEncoder {
             excessBits |= offset >>> RowFormat.getBitCount(cell);
             pendingBits |= offset << pendingCount;
             pendingCount += RowFormat.getBitCount(cell);
-            RowFormat.LONGS.set(packedRows, position, pendingBits);
+            RowFormat.LONGS.set(destination, position, pendingBits);
             position += pendingCount >>> 3;
             pendingBits >>>= pendingCount & -Byte.SIZE;
             pendingCount &= Byte.SIZE - 1;

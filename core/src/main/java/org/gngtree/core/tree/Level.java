@@ -15,6 +15,7 @@ import org.gngtree.core.gng.Splitter;
  */
 public final class Level {
     private static final int VERSION_INITIAL = 1;
+    private static final int PREFERRED_ROWS_PER_PARENT = 32;
 
     private final int[] parentLabels;
     private final List<Splitter> splitters;
@@ -41,6 +42,14 @@ public final class Level {
                     firstChildLabels[parent] + splitters.get(parent).getChildCount();
             parentIndexes[parentLabels[parent] - parentLabels[0]] = parent;
         }
+    }
+
+    /**
+     * Returns the number of rows from which {@link #advanceLabels} is efficient. With fewer, loading a splitter's centres
+     * takes longer than assigning its rows.
+     */
+    public int getPreferredRowCount() {
+        return parentLabels.length * PREFERRED_ROWS_PER_PARENT;
     }
 
     public boolean splitsLabel(int label) {
