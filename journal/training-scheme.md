@@ -131,3 +131,5 @@ misses, page faults and garbage collection.
 None of these gave a gain above the noise, so none was kept: a pool of row blocks, prefetching in that copy, input blocks
 of 32 MB, shards of 256 MB, transparent huge pages, and forbidding the inlining of kernels. Not tried: partitioning resident
 input in place, with subtrees as ranges of one block; an ahead-of-time cache.
+
+[construction-speed.md](construction-speed.md) continues this work.
