@@ -1,0 +1,62 @@
+# Fault testing on real processes
+
+## Problem
+
+The promises must hold under load through faults that a test cannot ask an ordinary machine for: one-way partitions,
+power loss, a full disk, a clock jump. The tests must need neither root nor switches in production code, and a pass must
+mean something. [docs/guarantees.md](../docs/guarantees.md) describes the result.
+
+## Choices
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Network faults | An `LD_PRELOAD` library adds a per-node offset to the destination port, where a proxy listens | Network namespaces drop real packets but need root. A plain proxy cannot tell which node connects, and needs separate advertised and bound addresses. |
+| Power loss | The library traces writes and fsyncs; the test undoes the unsynced writes | Truncating to the last synced size misses the Raft log, which is preallocated and then overwritten. |
+| Timing of a fault | The first checkpoint, shard or manifest file of a build, seen through inotify | The reported phase is committed twice per second, and a whole build of 30,000 rows takes about a second. |
+| Row ids | One client appends, and retries each append until it is decided | With concurrent appenders a lost reply leaves the order unknown. Concurrent appends are therefore not covered here. |
+| Duplicate builds | Every submission has its own seed | Comparing the ids in replies misses a duplicate whose reply was lost. |
+| Range queries | Radius and box derived from the probe's first kNN answer | A fixed radius gives no hits or thousands, depending on the cluster, and no rows on the boundary. |
+| Node JVMs | C1 only, with scalar kernels | Not compared by measurement. The vector kernels run in the acceptance tests, which include a killed worker and leader. |
+
+## Results
+
+All runs shared a 32-core AMD EPYC machine with other work, at load averages of up to 300.
+
+The default suite passed twice, in 7 min 43 s and 7 min 15 s. The second run recorded 82,928 exchanges in 28 scenarios,
+and checked 38,989 non-empty answers, 404 digests, 442 builds, 535 appends and 19,992 progress readings. The full matrix
+of 13 faults, 2 roles and 7 moments passed once, its pause scenario on a second run for the reason below. Six tests were
+run on two pinned cores, and passed in 1.5 to 4.5 minutes each.
+
+The suite found no broken promise. `ArchitectureTest` found a cycle between `core.search` and `core.shard`, which moving
+`LocalIndex` removed.
+
+### Planted bugs
+
+`system-tests/run-planted-bugs`; each patch was caught on its first run.
+
+| Patch | Scenario | Violations |
+|---|---|---|
+| `skipped-blob-fsync` | power loss on all nodes | `IMMUTABLE_FILES` 42, `AVAILABLE_QUERIES` 1,400 |
+| `shard-dropped-from-commit` | no faults | `EXPLICIT_ERRORS` 1,317, `AVAILABLE_QUERIES` 1,308 |
+| `shard-dropped-from-search` | no faults | `EXACT_KNN` 71, `EXACT_RADIUS` 44, `EXACT_BOX` 45 |
+| `partial-answer` | all replicas unreachable | `EXACT_BOX` 1 |
+| `progress-reset` | leader killed in a slow build | `MONOTONIC_PROGRESS` 16 |
+| `early-vote` | stale coordinator, with an old and with an empty disk | `DURABLE_BUILDS` 135 and 251, `DURABLE_APPENDS` 104 and 103, and 11 other properties |
+
+The workload alone would hardly have caught the partial answer: its clients wait on the isolated nodes. The scenario
+therefore sends one query for all rows itself.
+
+### Failures that were not the system's
+
+| Failure | Cause | Change |
+|---|---|---|
+| `verify` listed damaged replicas after a partition that damaged nothing | It also lists a replica that repair has assigned but not yet copied, as its documentation says. The checker had forbidden any such entry unless the scenario damaged files. | Entries are allowed during the run. In every scenario, damaging ones included, the final audit must reach a report with none. |
+| Removing a coordinator never succeeded | Inferred, not traced: the first request outlasted the test's 5 s timeout during an election, and the repeats got 404. The cluster served writes throughout. | The test repeats the request until the member list lacks the node. |
+| A paused node died, twice, once seen with exit status 129 | Both times the shell that had started Maven in the background had just exited, and stopped processes got `SIGHUP`. A stopped `sleep` reproduces it. | None. Run the suite in the foreground. |
+| `ArchitectureTest` refused `server` using `formats`, `cli` using `QueryParser`, and `java.net.URI` in cluster logic | The rules were narrower than the design: both dependencies point downwards, and a URI opens no socket. | Exactly these three are allowed. |
+
+## Not covered
+
+- A missing directory fsync, and torn sectors. The library also skips the real fsync, because only its trace matters.
+- Real packet loss: the proxy sees byte streams, so it imitates the delays and resets that loss causes.
+- Five coordinators, forced recovery, and a coordinator that moves to another address.
