@@ -49,6 +49,7 @@ write_parquet(
     | {"__index_level_0__": range(ROW_COUNT)},
     compression="gzip",
 )
+write_parquet("empty", {"vector": create_lists([])})
 write_parquet("nan", {"vector": create_lists(rows_with_nan.tolist())})
 write_parquet("null", {"vector": create_lists(replace_invalid_row([1, None, 3, 4]))})
 write_parquet("short-row", {"vector": create_lists(replace_invalid_row([1, 2, 3]))})

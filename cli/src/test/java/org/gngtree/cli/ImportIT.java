@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 /** Imports files into one real cluster, whose workers may read the directory {@code shared} and a local SeaweedFS. */
 class ImportIT {
     private static final int DIMENSION = 64;
+    private static final Path SAMPLES = Path.of("../formats/src/test/resources/samples");
 
     @TempDir
     static Path directory;
@@ -67,7 +68,9 @@ class ImportIT {
     void repeatedImportAppendsOnlyNewFiles() throws IOException {
         Path nightly = Files.createDirectory(directory.resolve("nightly"));
         Path first = generateFile(nightly.resolve("1.fbin"), 100);
+        Files.copy(SAMPLES.resolve("empty.parquet"), nightly.resolve("0.parquet"));
 
+        assertThat(importRows("nightly", nightly)).isEqualTo(100);
         assertThat(importRows("nightly", nightly)).isEqualTo(100);
         assertThat(runApiCommand("dataset", "import", "nightly", first).err()).contains("skipped 1 of 1 files");
         generateFile(nightly.resolve("2.fbin"), 20);
@@ -126,11 +129,11 @@ class ImportIT {
     void importsFromS3WithoutStoringCredentials() throws Exception {
         assumeTrue(s3Server != null, "the SeaweedFS program 'weed' is not on PATH");
         Path rows = generateFile(directory.resolve("s3.fbin"), 20_000);
-        Path samples = Path.of("../formats/src/test/resources/samples");
+
         s3Server.putObject("lab/day 1/é+.fbin", rows);
         s3Server.putObject("lab/day 10/other.fbin", rows);
-        s3Server.putObject("lab/tables/a.parquet", samples.resolve("lists.parquet"));
-        s3Server.putObject("lab/tables/b.hdf5", samples.resolve("chunked-gzip.hdf5"));
+        s3Server.putObject("lab/tables/a.parquet", SAMPLES.resolve("lists.parquet"));
+        s3Server.putObject("lab/tables/b.hdf5", SAMPLES.resolve("chunked-gzip.hdf5"));
 
         runS3Import(SeaweedServer.SECRET_ACCESS_KEY, "objects", "s3://lab/day 1", "--on-workers")
                 .assertSuccess();
@@ -139,7 +142,7 @@ class ImportIT {
         runS3Import("incorrect", "objects", "s3://lab/day 10").assertFailure("403", "credentials");
 
         assertSameDigest("objects", rows);
-        assertSameDigest("tables", samples.resolve("lists.parquet"), samples.resolve("chunked-gzip.hdf5"));
+        assertSameDigest("tables", SAMPLES.resolve("lists.parquet"), SAMPLES.resolve("chunked-gzip.hdf5"));
         try (Stream<Path> files = Files.walk(directory.resolve("cluster"))) {
             for (Path log : files.filter(file -> file.toString().matches(".*\\.(log|jsonl)"))
                     .toList()) {

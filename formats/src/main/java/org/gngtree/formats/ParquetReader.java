@@ -45,6 +45,11 @@ final class ParquetReader extends RecordReader {
     }
 
     @Override
+    boolean canBeEmpty() {
+        return true;
+    }
+
+    @Override
     public long countRows() throws IOException {
         return getFile().getFileMetaData().numRows();
     }
@@ -73,10 +78,10 @@ final class ParquetReader extends RecordReader {
     @Override
     boolean skipRecord() throws IOException {
         try {
-            if (file == null) {
+            if (file == null && countRows() > 0) {
                 openColumns(getFile());
             }
-            boolean hasRecord = labelColumn == null || labelColumn.advanceRecord();
+            boolean hasRecord = !vectorColumns.isEmpty() && (labelColumn == null || labelColumn.advanceRecord());
             for (ParquetColumn column : vectorColumns) {
                 hasRecord &= column.advanceRecord();
             }
@@ -120,6 +125,11 @@ final class ParquetReader extends RecordReader {
     }
 
     private void openColumns(ParquetFileReader parquet) throws InvalidVectorFileException {
+        // Hardwood 1.0.1 fails on the page header of such a row group.
+        if (parquet.getFileMetaData().rowGroups().stream().anyMatch(group -> group.numRows() == 0)) {
+            throw new InvalidVectorFileException(
+                    location, "has an empty row group among others, which is not supported; rewrite the file");
+        }
         List<ColumnSchema> schemas = parquet.getFileSchema().getColumns();
         List<String> names = schemas.stream()
                 .map(schema -> schema.fieldPath().toString().replaceFirst("\\.(list\\.\\w+|bag\\.\\w+|array)$", ""))

@@ -30,14 +30,20 @@ abstract class RecordReader implements RowReader {
     /** Returns the line of the current record, counted from 1, or 0 if the format has no lines. */
     abstract long getLineNumber();
 
+    /** Returns whether a file without rows is known to be complete. Such a file has dimension 0. */
+    boolean canBeEmpty() {
+        return false;
+    }
+
     /** Decodes row 0, which determines the dimension. Closes this reader on failure. */
     final RowReader readFirstRow() throws IOException {
         try {
-            if (!decodeRecord()) {
+            hasDecodedRow = decodeRecord();
+            if (hasDecodedRow) {
+                dimension = RowReader.checkDimension(location, valueCount);
+            } else if (!canBeEmpty()) {
                 throw new InvalidVectorFileException(location, "has no rows");
             }
-            dimension = RowReader.checkDimension(location, valueCount);
-            hasDecodedRow = true;
             return this;
         } catch (IOException | RuntimeException exception) {
             close();

@@ -43,6 +43,14 @@ public final class VectorFiles implements RowSource {
             throw new IllegalArgumentException("at least one input file is required");
         }
         List<VectorFile> files = inspectFiles(inputs, options);
+        if (files.isEmpty()) {
+            throw new InvalidVectorFileException(inputs.getFirst().getLocation(), "has no rows");
+        }
+        return concatenateFiles(files);
+    }
+
+    /** Concatenates one or more inspected files, which must have the same dimension. */
+    public static VectorFiles concatenateFiles(List<VectorFile> files) throws InvalidVectorFileException {
         VectorFile first = files.getFirst();
         for (VectorFile file : files) {
             if (file.dimension() != first.dimension()) {
@@ -115,7 +123,8 @@ public final class VectorFiles implements RowSource {
         }
     }
 
-    private static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
+    /** Inspects several files at a time, and omits the Parquet files without rows, which Spark often writes. */
+    public static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
         try {
             return inputs.stream()
                     .gather(Gatherers.<InputFile, VectorFile>mapConcurrent(MAX_INSPECTION_THREAD_COUNT, input -> {
@@ -125,6 +134,7 @@ public final class VectorFiles implements RowSource {
                             throw new UncheckedIOException(exception);
                         }
                     }))
+                    .filter(file -> file.dimension() > 0)
                     .toList();
         } catch (UncheckedIOException exception) {
             throw Objects.requireNonNull(exception.getCause());

@@ -147,6 +147,15 @@ class AllFormatsTest {
     }
 
     @Test
+    void omitsParquetFileWithoutRows() throws IOException {
+        Path empty = getFile("empty.parquet");
+
+        assertThat(VectorFiles.open(List.of(empty, getFile("lists.parquet"))).getRowCount())
+                .isEqualTo(300);
+        assertThatThrownBy(() -> VectorFiles.open(List.of(empty))).hasMessageContaining("has no rows");
+    }
+
+    @Test
     void refusesOverlongLabelAndModifiedFile() throws IOException {
         try (VectorFile.RowCursor cursor =
                 openFile("rows.csv").getFiles().getFirst().openCursor()) {

@@ -24,6 +24,7 @@ import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
@@ -60,19 +61,23 @@ public final class FileImport {
         Optional<DatasetStatus> existing = findDataset();
         List<ImportedFile> presentFiles = listPresentFiles(existing);
         List<InputFile> newInputs = selectNewFiles(inputs, presentFiles);
-        if (newInputs.isEmpty()) {
-            reportRepetitions(inputs, newInputs, presentFiles);
-            return existing.orElseThrow();
-        }
         if (newInputs.size() > ImportRequest.MAX_FILE_COUNT) {
             throw new IllegalArgumentException(
                     "an import takes at most " + ImportRequest.MAX_FILE_COUNT + " files, got " + newInputs.size());
         }
-        VectorFiles files = VectorFiles.open(newInputs, settings.readOptions());
+        List<VectorFile> newFiles = VectorFiles.inspectFiles(newInputs, settings.readOptions());
+        if (newFiles.isEmpty()) {
+            if (newInputs.size() == inputs.size()) {
+                throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
+            }
+            reportRepetitions(inputs, newInputs, presentFiles);
+            return existing.orElseThrow();
+        }
+        VectorFiles files = VectorFiles.concatenateFiles(newFiles);
         if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
             // The cluster refuses another dimension too, but cannot name the file.
             throw new InvalidVectorFileException(
-                    newInputs.getFirst().getLocation(),
+                    newFiles.getFirst().input().getLocation(),
                     0,
                     "has dimension %d, but dataset %s has dimension %d"
                             .formatted(
@@ -80,12 +85,14 @@ public final class FileImport {
                                     settings.dataset(),
                                     existing.get().dimension()));
         }
-        DatasetStatus status = appendFiles(newInputs, files);
+        DatasetStatus status = appendFiles(files);
         reportRepetitions(inputs, newInputs, presentFiles);
         return status;
     }
 
-    private DatasetStatus appendFiles(List<InputFile> inputs, VectorFiles files) throws IOException {
+    private DatasetStatus appendFiles(VectorFiles files) throws IOException {
+        List<InputFile> inputs =
+                files.getFiles().stream().map(VectorFile::input).toList();
         Map<String, String> fingerprints = new LinkedHashMap<>();
         for (InputFile input : inputs) {
             String name = input.getAbsoluteLocation();
