@@ -11,7 +11,8 @@ public enum ErrorCode {
     TOO_MANY_HITS(422),
     INTERNAL(500),
     UNAVAILABLE(503),
-    OVERLOADED(503);
+    OVERLOADED(503),
+    DEADLINE_EXCEEDED(504);
 
     private final int httpStatus;
 

@@ -4,19 +4,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queries of any types that one version answers together. The queries themselves name no version.
+ * Queries of any types that one version answers together. The queries themselves name no version and no timeout.
  *
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
+ * @param timeoutSeconds the timeout of the whole batch
  */
 public record QueryBatchRequest(
         @Nullable List<QueryRequest> queries,
         @Nullable Long version,
-        @Nullable Long minVersion) {
+        @Nullable Long minVersion,
+        @Nullable Double timeoutSeconds) {
     public static final int MAX_QUERY_COUNT = 256;
 
     /** Returns a batch for the latest version. */
     public static QueryBatchRequest create(List<QueryRequest> queries) {
-        return new QueryBatchRequest(queries, null, null);
+        return new QueryBatchRequest(queries, null, null, null);
     }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param minVersion the oldest version that may answer
  * @param afterId radius and box only: return just the hits with a greater id
  * @param limit radius and box only: return just this many hits, those with the smallest ids
+ * @param timeoutSeconds the time after which the query fails and its work is cancelled; at most and by default 30
+ * @param explain whether the answer includes an {@link Explanation}
  */
 public record QueryRequest(
         @Nullable String type,
@@ -22,30 +24,58 @@ public record QueryRequest(
         @Nullable Long version,
         @Nullable Long minVersion,
         @Nullable Long afterId,
-        @Nullable Integer limit) {
+        @Nullable Integer limit,
+        @Nullable Double timeoutSeconds,
+        @Nullable Boolean explain) {
 
     public static QueryRequest createKnn(float[] vector, int k) {
-        return new QueryRequest("knn", toDoubles(vector), k, null, null, null, null, null, null, null);
+        return new QueryRequest("knn", toDoubles(vector), k, null, null, null, null, null, null, null, null, null);
     }
 
     public static QueryRequest createRadius(float[] vector, double radius) {
-        return new QueryRequest("radius", toDoubles(vector), null, radius, null, null, null, null, null, null);
+        return new QueryRequest(
+                "radius", toDoubles(vector), null, radius, null, null, null, null, null, null, null, null);
     }
 
     public static QueryRequest createBox(float[] lower, float[] upper) {
-        return new QueryRequest("box", null, null, null, toDoubles(lower), toDoubles(upper), null, null, null, null);
+        return new QueryRequest(
+                "box", null, null, null, toDoubles(lower), toDoubles(upper), null, null, null, null, null, null);
     }
 
     public QueryRequest withVersion(@Nullable Long newVersion) {
-        return new QueryRequest(type, vector, k, radius, lower, upper, newVersion, minVersion, afterId, limit);
+        return new QueryRequest(
+                type, vector, k, radius, lower, upper, newVersion, minVersion, afterId, limit, timeoutSeconds, explain);
     }
 
     public QueryRequest withMinVersion(@Nullable Long newMinVersion) {
-        return new QueryRequest(type, vector, k, radius, lower, upper, version, newMinVersion, afterId, limit);
+        return new QueryRequest(
+                type, vector, k, radius, lower, upper, version, newMinVersion, afterId, limit, timeoutSeconds, explain);
     }
 
     public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
-        return new QueryRequest(type, vector, k, radius, lower, upper, version, minVersion, newAfterId, newLimit);
+        return new QueryRequest(
+                type,
+                vector,
+                k,
+                radius,
+                lower,
+                upper,
+                version,
+                minVersion,
+                newAfterId,
+                newLimit,
+                timeoutSeconds,
+                explain);
+    }
+
+    public QueryRequest withTimeout(@Nullable Double newTimeoutSeconds) {
+        return new QueryRequest(
+                type, vector, k, radius, lower, upper, version, minVersion, afterId, limit, newTimeoutSeconds, explain);
+    }
+
+    public QueryRequest withExplain() {
+        return new QueryRequest(
+                type, vector, k, radius, lower, upper, version, minVersion, afterId, limit, timeoutSeconds, true);
     }
 
     private static double[] toDoubles(float[] values) {

@@ -87,9 +87,12 @@ final class Responses {
     }
 
     private static ErrorCode findCode(int status) {
+        if (GATEWAY_STATUSES.contains(status)) {
+            return ErrorCode.UNAVAILABLE;
+        }
         return Arrays.stream(ErrorCode.values())
                 .filter(code -> code.getHttpStatus() == status)
                 .findFirst()
-                .orElse(GATEWAY_STATUSES.contains(status) ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL);
+                .orElse(ErrorCode.INTERNAL);
     }
 }

@@ -9,6 +9,7 @@ import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.query.QueryWarmUp;
 import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
 import org.gngtree.cluster.runtime.NodeRuntime;
@@ -162,6 +163,7 @@ public final class NodeServer {
     private static void warmUpKernels(Scheduler scheduler) {
         scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
             ShardSearcher.warmUp();
+            QueryWarmUp.warmUpEncoding();
             Kernels.warmUp();
             return true;
         });

@@ -16,12 +16,14 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.LogEntry;
-import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.query.SearchCodecs;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.SearchCounts;
+import org.gngtree.core.search.SearchResult;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.runtime.Trace;
 import org.junit.jupiter.api.Test;
@@ -77,7 +79,9 @@ class PlantedBugTest {
     /** A search on an unreachable worker counts as one without hits. */
     @Test
     void partialAnswerIsCaught() {
-        byte[] noHits = Codec.createCbor(byte[].class).encoder().apply(new Hits(new long[0], new double[0]).toBytes());
+        byte[] noHits = SearchCodecs.REPLY
+                .encoder()
+                .apply(List.of(new SearchResult(new Hits(new long[0], new double[0]), new SearchCounts())));
         assertCaught(Set.of("answer"), (descriptor, settings, runtime, log) -> {
             Transport transport =
                     intercept(Transport.class, runtime.transport(), "sendRequest", (arguments, original) -> {

@@ -1,8 +1,12 @@
 package org.gngtree.benchmarks.load;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.ProbeSampler.Probe;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +57,17 @@ public final class ArrivalSchedule {
         }
         advancePoissonTime();
         return new Arrival(poissonNanos, random.nextInt(profile.clientCount()), drawQuery());
+    }
+
+    /** Returns the arrivals that share the next request: one query, a burst or part of a very large one, or none. */
+    List<Arrival> takeRequest() {
+        List<Arrival> arrivals = new ArrayList<>();
+        Optional.ofNullable(takeArrival()).ifPresent(arrivals::add);
+        boolean isBurst = !arrivals.isEmpty() && arrivals.getFirst().query().kind() == ProbeKind.BURST;
+        while (isBurst && !pendingBurst.isEmpty() && arrivals.size() < QueryBatchRequest.MAX_QUERY_COUNT) {
+            arrivals.add(pendingBurst.remove());
+        }
+        return arrivals;
     }
 
     /** Returns how many range queries were used again because the run outlasted the planned duration. */

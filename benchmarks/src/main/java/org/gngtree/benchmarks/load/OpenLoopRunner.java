@@ -14,9 +14,11 @@ import java.util.concurrent.locks.LockSupport;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.QueryOutcome.Failure;
 
-/** Sends each arrival at its intended time on its own virtual thread, whether or not earlier queries have completed. */
+/** Sends each query or burst at its intended time on its own virtual thread, whether or not earlier queries have completed. */
 public final class OpenLoopRunner {
     /** Bounds memory and sockets past saturation. Further arrivals are recorded as errors. */
     private static final int MAX_OUTSTANDING_QUERY_COUNT = 10_000;
@@ -73,15 +75,15 @@ public final class OpenLoopRunner {
     private void dispatchArrivals() {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             while (true) {
-                Arrival arrival = schedule.takeArrival();
-                if (arrival == null || !waitUntilDue(arrival.intendedNanos())) {
+                List<Arrival> arrivals = schedule.takeRequest();
+                if (arrivals.isEmpty() || !waitUntilDue(arrivals.getFirst().intendedNanos())) {
                     return;
                 }
-                if (permits.tryAcquire()) {
-                    executor.execute(() -> sendQuery(arrival));
+                if (permits.tryAcquire(arrivals.size())) {
+                    executor.execute(() -> sendRequest(arrivals));
                 } else {
                     String message = MAX_OUTSTANDING_QUERY_COUNT + " queries are outstanding";
-                    recordFailure(arrival, getElapsedNanos(), new Failure("client_saturated", message));
+                    recordFailure(arrivals, getElapsedNanos(), new Failure("client_saturated", message));
                 }
             }
         }
@@ -99,25 +101,32 @@ public final class OpenLoopRunner {
         return false;
     }
 
-    private void sendQuery(Arrival arrival) {
+    private void sendRequest(List<Arrival> arrivals) {
         long sentNanos = getElapsedNanos();
         try {
-            ClusterApi client = context.clients().get(arrival.clientIndex());
-            Answer answer = client.runQuery(context.dataset(), arrival.query().request());
+            ClusterApi client = context.clients().get(arrivals.getFirst().clientIndex());
+            List<QueryRequest> requests =
+                    arrivals.stream().map(arrival -> arrival.query().request()).toList();
+            List<Answer> answers = requests.size() == 1
+                    ? List.of(client.runQuery(context.dataset(), requests.getFirst()))
+                    : client.runQueryBatch(context.dataset(), QueryBatchRequest.create(requests));
             long completedNanos = getElapsedNanos();
-            outcomes.add(
-                    new QueryOutcome(arrival, sentNanos, completedNanos, AnswerSummary.summarizeAnswer(answer), null));
+            for (int index = 0; index < arrivals.size(); index++) {
+                AnswerSummary summary = AnswerSummary.summarizeAnswer(answers.get(index));
+                outcomes.add(new QueryOutcome(arrivals.get(index), sentNanos, completedNanos, summary, null));
+            }
         } catch (RuntimeException exception) {
             String code = exception instanceof ApiException apiException
                     ? apiException.getCode().name().toLowerCase(Locale.ROOT)
                     : "client_exception";
-            recordFailure(arrival, sentNanos, new Failure(code, exception.toString()));
+            recordFailure(arrivals, sentNanos, new Failure(code, exception.toString()));
         } finally {
-            permits.release();
+            permits.release(arrivals.size());
         }
     }
 
-    private void recordFailure(Arrival arrival, long sentNanos, Failure failure) {
-        outcomes.add(new QueryOutcome(arrival, sentNanos, getElapsedNanos(), null, failure));
+    private void recordFailure(List<Arrival> arrivals, long sentNanos, Failure failure) {
+        arrivals.forEach(
+                arrival -> outcomes.add(new QueryOutcome(arrival, sentNanos, getElapsedNanos(), null, failure)));
     }
 }

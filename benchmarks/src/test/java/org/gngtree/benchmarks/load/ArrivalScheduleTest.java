@@ -32,6 +32,19 @@ class ArrivalScheduleTest {
     }
 
     @Test
+    void sendsEachBurstInOneRequest() {
+        List<List<Arrival>> requests = Stream.generate(createSchedule(50, 40, 1, 20)::takeRequest)
+                .takeWhile(request -> request.getFirst().intendedNanos() < 20e9)
+                .toList();
+        assertThat(requests)
+                .filteredOn(request -> request.size() > 1)
+                .hasSize(2)
+                .allSatisfy(request -> assertThat(request)
+                        .hasSize(40)
+                        .allMatch(arrival -> arrival.query().kind() == ProbeKind.BURST));
+    }
+
+    @Test
     void arrivalsArePoissonAndSpreadOverAllClients() {
         assertThat(allArrivals).isSortedAccordingTo(Comparator.comparingLong(Arrival::intendedNanos));
         assertThat(poissonArrivals.size()).isCloseTo(50 * SECONDS, within(1000));

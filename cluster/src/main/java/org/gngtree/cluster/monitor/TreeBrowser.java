@@ -19,6 +19,7 @@ import org.gngtree.cluster.query.ShardCache;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.Manifest;
@@ -45,8 +46,12 @@ public final class TreeBrowser {
         node.rpc()
                 .registerHandler(
                         DESCRIBE,
-                        request -> shards.searchShards(
-                                List.of(request.blob().name()), open -> describeSubtreeNode(open.getFirst(), request)));
+                        request -> shards.useShards(
+                                List.of(request.blob().name()),
+                                open -> node.scheduler()
+                                        .runWork(
+                                                Scheduler.WorkClass.QUERY,
+                                                () -> describeSubtreeNode(open.getFirst(), request))));
     }
 
     /** Describes the node at {@code path}, or the root if that is null or empty. */

@@ -18,7 +18,9 @@ final class HitAccumulator {
     }
 
     synchronized void addHits(Hits hits) {
-        parts.add(hits);
+        if (hits.ids().length > 0) {
+            parts.add(hits);
+        }
         pendingHitCount += hits.ids().length;
         if (pendingHitCount > MAX_PENDING_HIT_COUNT) {
             mergeParts();
@@ -26,8 +28,15 @@ final class HitAccumulator {
     }
 
     synchronized Hits getHits() {
-        mergeParts();
+        if (parts.size() != 1) {
+            mergeParts();
+        }
         return parts.getFirst();
+    }
+
+    /** Returns the size of the answer so far, without merging. */
+    synchronized int getHitCount() {
+        return (int) Math.min(pendingHitCount, query.getMaxHitCount());
     }
 
     private void mergeParts() {

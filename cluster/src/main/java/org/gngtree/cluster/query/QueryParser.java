@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates a {@link QueryRequest} and converts it to a {@link Query}. */
 public final class QueryParser {
+    /** Bounds the work and the replies of one batch, whose kNN queries all run at the interactive priority. */
+    private static final int MAX_BATCH_NEIGHBOUR_COUNT = 100_000;
+
     private QueryParser() {}
 
     /** Returns the query. Without a limit, a range query asks for one hit more than an answer may hold. */
@@ -56,7 +59,39 @@ public final class QueryParser {
         });
     }
 
-    /** Returns the queries of a batch, each with the version fields of the batch. */
+    /** Parses each request. An error names the position of the query if there are several. */
+    static List<Query> parseQueries(List<QueryRequest> requests) {
+        List<Query> queries = new ArrayList<>();
+        long neighbourCount = 0;
+        for (QueryRequest request : requests) {
+            try {
+                queries.add(parseQuery(request));
+            } catch (ApiException error) {
+                throw requests.size() == 1
+                        ? error
+                        : new ApiException(error.getCode(), "queries[" + queries.size() + "]: " + error.getMessage());
+            }
+            neighbourCount += queries.getLast() instanceof Query.Knn knn ? knn.k() : 0;
+        }
+        Arguments.checkRange("the sum of k in a batch", neighbourCount, 0, MAX_BATCH_NEIGHBOUR_COUNT);
+        return queries;
+    }
+
+    /** Refuses {@code hitCount} hits for the {@code queryCount} queries of one request if they are too many. */
+    static void checkHitCount(long hitCount, int queryCount, long version) {
+        if (hitCount > Query.MAX_HIT_COUNT) {
+            String advice = queryCount > 1
+                    ? "send fewer queries at once"
+                    : "to page through them, repeat it with \"version\": " + version
+                            + " and a \"limit\", and set \"after_id\" to the largest id of the previous page";
+            throw new ApiException(
+                    ErrorCode.TOO_MANY_HITS,
+                    (queryCount > 1 ? "the batch" : "the query") + " has more than " + Query.MAX_HIT_COUNT + " hits; "
+                            + advice);
+        }
+    }
+
+    /** Returns the queries of a batch, each with the version fields and the timeout of the batch. */
     static List<QueryRequest> checkBatch(QueryBatchRequest batch) {
         List<QueryRequest> queries = Arguments.checkPresent("queries", batch.queries());
         Arguments.checkRange("the length of 'queries'", queries.size(), 1, QueryBatchRequest.MAX_QUERY_COUNT);
@@ -64,11 +99,14 @@ public final class QueryParser {
         for (QueryRequest query : queries) {
             String name = "queries[" + checked.size() + "]";
             Arguments.checkPresent(name, query);
-            if (query.version() != null || query.minVersion() != null) {
+            if (query.version() != null || query.minVersion() != null || query.timeoutSeconds() != null) {
                 throw new ApiException(
-                        ErrorCode.INVALID_REQUEST, name + ": 'version' and 'min_version' belong to the batch");
+                        ErrorCode.INVALID_REQUEST,
+                        name + ": 'version', 'min_version' and 'timeout_seconds' belong to the batch");
             }
-            checked.add(query.withVersion(batch.version()).withMinVersion(batch.minVersion()));
+            checked.add(query.withVersion(batch.version())
+                    .withMinVersion(batch.minVersion())
+                    .withTimeout(batch.timeoutSeconds()));
         }
         return checked;
     }

@@ -1,27 +1,20 @@
 package org.gngtree.cluster.query;
 
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
+import java.util.concurrent.Semaphore;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
-import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
-import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.label.LabelLookup;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -30,52 +23,39 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers queries on the node that receives them, from its own catalog replica and without a coordinator.
- *
- * <p>A kNN query first searches the most promising shards for a distance bound, and then every shard that the bound
- * does not exclude. An answer covers all shards of one version exactly once, or it is an error.
+ * Answers queries on the node that receives them, from its own catalog replica and without a coordinator. An answer
+ * covers all shards of one version exactly once, or it is an error.
  */
 public final class QueryService {
-    static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
-
-    static final HedgePolicy SEARCH_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
+    /** A large search holds up to about half of this in partial answers and their merged copy. */
+    private static final long HEAP_BYTES_PER_LARGE_SEARCH = 512L << 20;
 
     private final NodeContext node;
     private final ManifestCache manifests;
     private final LabelLookup labels;
-    private final Map<String, AtomicInteger> pendingCallCounts = new ConcurrentHashMap<>();
+    private final WorkerLatencies latencies;
+    private final Semaphore largeSearchPermits;
 
     public QueryService(NodeContext node, ManifestCache manifests) {
         this.node = node;
         this.manifests = manifests;
-        this.labels = new LabelLookup(node, SEARCH_HEDGE);
+        this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
+        this.latencies = new WorkerLatencies(node.scheduler());
+        this.largeSearchPermits =
+                new Semaphore(Math.clamp(node.settings().memoryBytes() / HEAP_BYTES_PER_LARGE_SEARCH, 2, 64));
     }
 
     /** Answers from the index. */
     public Answer runQuery(String dataset, QueryRequest request) {
-        CompletableFuture<Answer> answer =
-                node.tasks().forkTask(() -> answerQuery(dataset, request, this::searchIndex));
-        if (!node.tasks().awaitDone(answer, QUERY_TIMEOUT)) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "the query timed out after " + QUERY_TIMEOUT.toSeconds() + " s");
-        }
-        return Tasks.joinUnwrapped(answer);
+        return answerInTime(dataset, List.of(request)).getFirst();
     }
 
     /** Answers all queries from the index of one version. */
     public List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
-        List<QueryRequest> queries = QueryParser.checkBatch(request);
-        long version = node.catalogClient()
-                .lookUp(catalog -> pinVersion(catalog, dataset, queries.getFirst()))
-                .version()
-                .number();
-        return node.tasks()
-                .mapParallel(
-                        queries,
-                        queries.size(),
-                        query -> runQuery(dataset, query.withMinVersion(null).withVersion(version)));
+        return answerInTime(dataset, QueryParser.checkBatch(request));
     }
 
     /** Reads a row from a replica of its chunk. */
@@ -83,40 +63,74 @@ public final class QueryService {
         return new RowFetcher(node).fetchRow(dataset, id);
     }
 
-    /** Answers by scanning the input of the version. */
+    /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
     public Answer runScan(String dataset, QueryRequest request) {
-        return answerQuery(dataset, request, this::scanInput);
-    }
-
-    private Answer answerQuery(String dataset, QueryRequest request, BiFunction<PinnedVersion, Query, Hits> search) {
         long startNanoTime = node.scheduler().getNanoTime();
         Query query = QueryParser.parseQuery(request);
-        PinnedVersion pinned = node.catalogClient().lookUp(catalog -> pinVersion(catalog, dataset, request));
-        int dimension = pinned.catalog().requireDataset(dataset).dimension();
-        if (query.getDimension() != dimension) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "the query has dimension " + query.getDimension() + ", but dataset '" + dataset + "' has dimension "
-                            + dimension);
+        PinnedVersion pinned = pinVersion(dataset, request, List.of(query));
+        Hits hits = scanInput(pinned, query);
+        QueryParser.checkHitCount(hits.ids().length, 1, pinned.version().number());
+        return createAnswer(pinned, hits, null, startNanoTime);
+    }
+
+    /** @param requests queries with the same version fields and timeout */
+    private List<Answer> answerInTime(String dataset, List<QueryRequest> requests) {
+        Deadline deadline = Deadline.start(node.scheduler(), requests.getFirst().timeoutSeconds());
+        CompletableFuture<List<Answer>> answers = node.tasks().forkTask(() -> searchIndex(dataset, requests, deadline));
+        if (!node.tasks().awaitDone(answers, deadline.timeout())) {
+            throw deadline.createError();
         }
-        Hits hits = search.apply(pinned, query);
-        long version = pinned.version().number();
-        if (hits.ids().length > Query.MAX_HIT_COUNT) {
-            throw new ApiException(
-                    ErrorCode.TOO_MANY_HITS,
-                    "the query has more than " + Query.MAX_HIT_COUNT
-                            + " hits; to page through them, repeat it with \"version\": " + version
-                            + " and a \"limit\", and set \"after_id\" to the largest id of the previous page");
+        return Tasks.joinUnwrapped(answers);
+    }
+
+    private List<Answer> searchIndex(String dataset, List<QueryRequest> requests, Deadline deadline) {
+        List<Query> queries = QueryParser.parseQueries(requests);
+        PinnedVersion pinned = pinVersion(dataset, requests.getFirst(), queries);
+        ManifestCache.LoadedManifest loaded =
+                manifests.getManifest(pinned.catalog(), pinned.version().buildId());
+        ProbeDispatcher dispatcher = new ProbeDispatcher(node, latencies, pinned, deadline);
+        List<QueryProgress> results = new IndexSearch(
+                        node.scheduler(), dispatcher, pinned.version().number(), largeSearchPermits)
+                .searchQueries(loaded.router(), queries);
+        List<Answer> answers = new ArrayList<>();
+        for (QueryProgress result : results) {
+            Explanation explanation =
+                    Objects.requireNonNullElse(requests.get(answers.size()).explain(), false)
+                            ? result.createExplanation(loaded.manifest().getRowCount())
+                            : null;
+            answers.add(createAnswer(pinned, result.getHits(), explanation, deadline.startNanoTime()));
         }
+        return answers;
+    }
+
+    private Answer createAnswer(
+            PinnedVersion pinned, Hits hits, @Nullable Explanation explanation, long startNanoTime) {
         return new Answer(
-                version,
+                pinned.version().number(),
                 hits.ids(),
                 hits.squaredDistances(),
                 labels.fetchLabels(pinned.catalog(), pinned.version(), hits.ids()),
-                node.tasks().getElapsed(startNanoTime).toNanos() / 1e9);
+                node.tasks().getElapsed(startNanoTime).toNanos() / 1e9,
+                explanation);
     }
 
-    private static PinnedVersion pinVersion(Catalog catalog, String dataset, QueryRequest request) {
+    /** Returns the version that {@code request} selects, and checks that {@code queries} have its dimension. */
+    private PinnedVersion pinVersion(String dataset, QueryRequest request, List<Query> queries) {
+        PinnedVersion pinned = node.catalogClient().lookUp(catalog -> findVersion(catalog, dataset, request));
+        int dimension = pinned.catalog().requireDataset(dataset).dimension();
+        for (int index = 0; index < queries.size(); index++) {
+            if (queries.get(index).getDimension() != dimension) {
+                throw new ApiException(
+                        ErrorCode.INVALID_REQUEST,
+                        (queries.size() == 1 ? "the query" : "queries[" + index + "]") + " has dimension "
+                                + queries.get(index).getDimension() + ", but dataset '" + dataset + "' has dimension "
+                                + dimension);
+            }
+        }
+        return pinned;
+    }
+
+    private static PinnedVersion findVersion(Catalog catalog, String dataset, QueryRequest request) {
         Long minVersion = request.minVersion();
         Dataset current = catalog.requireDataset(dataset);
         if (minVersion != null && current.lastVersionNumber() < minVersion) {
@@ -125,55 +139,6 @@ public final class QueryService {
                     "min_version is " + minVersion + ", but the latest version is " + current.lastVersionNumber());
         }
         return new PinnedVersion(catalog, current.requireVersion(request.version()));
-    }
-
-    private Hits searchIndex(PinnedVersion pinned, Query query) {
-        ManifestCache.LoadedManifest loaded =
-                manifests.getManifest(pinned.catalog(), pinned.version().buildId());
-        HitAccumulator accumulator = new HitAccumulator(query);
-        BitSet seedShards = loaded.router().selectSeedShards(query);
-        searchShards(pinned, query, seedShards, accumulator);
-        BitSet shards =
-                loaded.router().selectShards(query, accumulator.getHits().getBound(query));
-        shards.andNot(seedShards);
-        searchShards(pinned, query, shards, accumulator);
-        return accumulator.getHits();
-    }
-
-    private void searchShards(PinnedVersion pinned, Query query, BitSet shards, HitAccumulator accumulator) {
-        double bound = accumulator.getHits().getBound(query);
-        byte[] queryBytes = query.toBytes();
-        List<String> shardNames = shards.stream()
-                .mapToObj(shard -> BlobNames.getShardName(pinned.version().buildId(), shard))
-                .toList();
-        Scatter<String, byte[]> scatter = new Scatter<>(
-                node.scheduler(),
-                SEARCH_HEDGE,
-                name -> orderReplicas(pinned.catalog().requireBlob(name)),
-                (worker, names) -> callWorker(worker, new SearchService.SearchRequest(names, queryBytes, bound)));
-        scatter.streamReplies(shardNames, reply -> accumulator.addHits(Hits.fromBytes(reply)));
-    }
-
-    /** Prefers workers with few unanswered calls, which steers traffic away from a paused or overloaded one. */
-    private List<String> orderReplicas(Blob blob) {
-        List<String> replicas = new ArrayList<>(blob.replicas());
-        replicas.sort(
-                Comparator.comparingInt(worker -> getPendingCallCount(worker).get()));
-        return node.peers().orderByHealth(replicas);
-    }
-
-    private byte[] callWorker(String worker, SearchService.SearchRequest request) {
-        AtomicInteger pendingCallCount = getPendingCallCount(worker);
-        pendingCallCount.incrementAndGet();
-        try {
-            return node.peers().callNode(worker, SearchService.SEARCH, request);
-        } finally {
-            pendingCallCount.decrementAndGet();
-        }
-    }
-
-    private AtomicInteger getPendingCallCount(String worker) {
-        return pendingCallCounts.computeIfAbsent(worker, key -> new AtomicInteger());
     }
 
     private Hits scanInput(PinnedVersion pinned, Query query) {
@@ -192,6 +157,4 @@ public final class QueryService {
                 reply -> accumulator.addHits(Hits.fromBytes(reply)));
         return accumulator.getHits();
     }
-
-    private record PinnedVersion(Catalog catalog, Version version) {}
 }

@@ -16,7 +16,7 @@ import org.gngtree.core.shard.ChunkFile;
 /** Reads single rows by id from the chunks of a dataset, so a row is available before any version indexes it. */
 final class RowFetcher {
     private static final RpcMethod<RowRequest, StoredRow> READ_ROW = RpcMethod.define(
-            "query.row", RpcMethod.Purpose.QUERY, QueryService.QUERY_TIMEOUT, RowRequest.class, StoredRow.class);
+            "query.row", RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, RowRequest.class, StoredRow.class);
 
     private final NodeContext node;
 
@@ -32,7 +32,7 @@ final class RowFetcher {
         RowLocation location = node.catalogClient().lookUp(catalog -> locateRow(catalog, dataset, id));
         Scatter<RowRequest, StoredRow> scatter = new Scatter<>(
                 node.scheduler(),
-                QueryService.SEARCH_HEDGE,
+                WorkerLatencies.BASE_HEDGE,
                 _ -> node.peers().orderByHealth(location.replicas()),
                 (worker, requests) -> node.peers().callNode(worker, READ_ROW, requests.getFirst()));
         return scatter.collectReplies(List.of(location.request())).getFirst();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -44,13 +45,13 @@ public final class ShardCache {
         this.budgetBytes = node.settings().memoryBytes() * 2 / 5;
     }
 
-    /** Runs {@code search} as query work on the named shards, which stay open until it returns. */
-    public <T> T searchShards(List<String> names, Search<T> search) {
+    /** Runs {@code search} on the named shards, which stay open until it returns. */
+    public <T> T useShards(List<String> names, Function<List<Shard>, T> search) {
         List<Entry> acquired = new ArrayList<>();
         try {
             names.forEach(name -> acquired.add(acquireEntry(name, Scheduler.WorkClass.DISK)));
             List<Shard> shards = acquired.stream().map(entry -> entry.shard).toList();
-            return node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> search.searchShards(shards));
+            return search.apply(shards);
         } catch (UncheckedIOException error) {
             // The caller retries a failed set in halves, which eventually isolates the damaged shard.
             if (acquired.size() == 1) {
@@ -183,12 +184,6 @@ public final class ShardCache {
 
     private synchronized void releaseSpace(long byteCount) {
         residentBytes -= byteCount;
-    }
-
-    /** Work on open shards. */
-    @FunctionalInterface
-    public interface Search<T> {
-        T searchShards(List<Shard> shards) throws IOException;
     }
 
     private static final class Entry {

@@ -29,6 +29,7 @@ public record RpcMethod<Q, R>(
     public enum Purpose {
         CONTROL(Transport.Lane.INTERACTIVE),
         QUERY(Transport.Lane.INTERACTIVE),
+        LARGE_QUERY(Transport.Lane.BULK),
         TRAINING(Transport.Lane.BULK),
         SHUFFLE(Transport.Lane.BULK),
         REPLICATION(Transport.Lane.BULK);

@@ -199,7 +199,8 @@ public final class Scatter<I, R> {
                 return;
             }
             group.callError = error;
-            if (!group.isSubstituted && group.items.size() > 1 && !Rpc.isUnreachable(error)) {
+            boolean mayConcernOneItem = !Rpc.isUnreachable(error) && error.getCode() != ErrorCode.OVERLOADED;
+            if (!group.isSubstituted && group.items.size() > 1 && mayConcernOneItem) {
                 bisectGroup(group);
             } else if (!group.isSubstituted) {
                 substituteGroup(group);

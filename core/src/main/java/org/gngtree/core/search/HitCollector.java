@@ -17,11 +17,7 @@ final class HitCollector {
         this.query = query;
         this.maxHitCount = query.getMaxHitCount();
         this.heap = new HitHeap(query instanceof Query.Knn);
-        this.afterId = switch (query) {
-            case Query.Knn _ -> -1;
-            case Query.Radius radius -> radius.afterId();
-            case Query.Box box -> box.afterId();
-        };
+        this.afterId = query.getAfterId();
         this.maxDistance = switch (query) {
             case Query.Knn _ -> bound;
             case Query.Radius radius -> radius.getSquaredRadius();

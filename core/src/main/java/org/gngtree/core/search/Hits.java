@@ -31,12 +31,18 @@ public record Hits(long[] ids, double @Nullable [] squaredDistances) {
                 : Double.POSITIVE_INFINITY;
     }
 
+    /** Returns the largest id, or -1 if there are no hits. */
+    public long findMaxId() {
+        return Arrays.stream(ids).max().orElse(-1);
+    }
+
     /** Layout: int32 hit count, uint8 1 if distances are present, int64 ids, float64 squared distances. */
     public byte[] toBytes() {
         int hitSize = Long.BYTES + (squaredDistances == null ? 0 : Double.BYTES);
         return Buffers.encode(Integer.BYTES + 1 + ids.length * hitSize, buffer -> {
             buffer.putInt(ids.length).put((byte) (squaredDistances == null ? 0 : 1));
-            Arrays.stream(ids).forEach(buffer::putLong);
+            buffer.asLongBuffer().put(ids);
+            buffer.position(buffer.position() + ids.length * Long.BYTES);
             if (squaredDistances != null) {
                 buffer.asDoubleBuffer().put(squaredDistances);
             }
@@ -48,7 +54,8 @@ public record Hits(long[] ids, double @Nullable [] squaredDistances) {
         int hitCount = buffer.getInt();
         double[] distances = buffer.get() == 0 ? null : new double[hitCount];
         long[] ids = new long[hitCount];
-        Arrays.setAll(ids, _ -> buffer.getLong());
+        buffer.asLongBuffer().get(ids);
+        buffer.position(buffer.position() + hitCount * Long.BYTES);
         if (distances != null) {
             buffer.asDoubleBuffer().get(distances);
         }

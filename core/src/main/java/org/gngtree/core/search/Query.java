@@ -18,6 +18,24 @@ public sealed interface Query {
     /** Returns the largest number of hits in the answer: {@code k} or {@code limit}. */
     int getMaxHitCount();
 
+    /** Returns the id above which hits must lie, which is -1 for a kNN query. */
+    default long getAfterId() {
+        return switch (this) {
+            case Knn _ -> -1;
+            case Radius radius -> radius.afterId();
+            case Box box -> box.afterId();
+        };
+    }
+
+    /** Returns another page of this range query. */
+    default Query withPage(long afterId, int limit) {
+        return switch (this) {
+            case Knn _ -> throw new IllegalStateException("a kNN query has no pages");
+            case Radius radius -> new Radius(radius.vector(), radius.radius(), afterId, limit);
+            case Box box -> new Box(box.lower(), box.upper(), afterId, limit);
+        };
+    }
+
     default byte[] toBytes() {
         return QueryCodec.encodeQuery(this);
     }

@@ -22,7 +22,7 @@ final class SearchWarmUp {
     private static final int LEAF_COUNT = 32;
     private static final int LEAF_SIZE = 150;
     private static final int WRITE_COUNT = 4;
-    private static final int BATCH_COUNT = 200;
+    private static final int BATCH_COUNT = 450;
     private static final String INSTANCE_ID = "warm-up";
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 

@@ -1,0 +1,115 @@
+package org.gngtree.cluster.query;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.ShardRouter;
+
+/**
+ * Searches one version for the queries of one request. Each step is one call per worker for all queries.
+ *
+ * <ol>
+ *   <li>A kNN query searches its nearest shard for a distance bound.
+ *   <li>Every query searches the shards that its bound does not exclude.
+ *   <li>A range query that workers cancelled as too large is repeated on those shards at the lowest priority.
+ * </ol>
+ */
+final class IndexSearch {
+    /** The page of a large search is twice a worker's even share of the answer, plus this many hits. */
+    private static final int EXTRA_PAGE_HIT_COUNT = 4096;
+
+    private final Scheduler scheduler;
+    private final ProbeDispatcher dispatcher;
+    private final long version;
+    private final Semaphore largeSearchPermits;
+    private final List<QueryProgress> queries = new ArrayList<>();
+    private long hitCount;
+
+    IndexSearch(Scheduler scheduler, ProbeDispatcher dispatcher, long version, Semaphore largeSearchPermits) {
+        this.scheduler = scheduler;
+        this.dispatcher = dispatcher;
+        this.version = version;
+        this.largeSearchPermits = largeSearchPermits;
+    }
+
+    /** Returns the complete result of each query. */
+    List<QueryProgress> searchQueries(ShardRouter router, List<Query> requested) {
+        List<Probe> probes = new ArrayList<>();
+        for (Query query : requested) {
+            queries.add(new QueryProgress(query));
+            probes.add(new Probe(query, Double.POSITIVE_INFINITY, router.selectSeedShards(query)));
+        }
+        dispatcher.runProbes(probes, part -> addPart(queries.get(part.probeIndex()), part));
+        List<Probe> remainingProbes = new ArrayList<>();
+        for (QueryProgress query : queries) {
+            remainingProbes.add(query.createRemainingProbe(router));
+        }
+        dispatcher.runProbes(remainingProbes, part -> addPart(queries.get(part.probeIndex()), part));
+        for (QueryProgress query : queries) {
+            if (!query.getDeferredShards().isEmpty()) {
+                runLargeSearch(query);
+            }
+        }
+        return queries;
+    }
+
+    /** Refuses the request as soon as its answers are known to be too large, without waiting for other workers. */
+    private void addPart(QueryProgress query, ProbeDispatcher.Part part) {
+        hitCount -= query.getHitCount();
+        query.addPart(part);
+        hitCount += query.getHitCount();
+        QueryParser.checkHitCount(hitCount, queries.size(), version);
+    }
+
+    private void runLargeSearch(QueryProgress query) {
+        if (!largeSearchPermits.tryAcquire()) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "this node is at its limit of concurrent large answers; retry later or on another node");
+        }
+        try {
+            BitSet shards = query.getDeferredShards();
+            int limit = query.getQuery().getMaxHitCount();
+            int pageSize = Math.min(limit, 2 * limit / dispatcher.countWorkers(shards) + EXTRA_PAGE_HIT_COUNT);
+            Query firstPage = query.getQuery().withPage(query.getQuery().getAfterId(), pageSize);
+            List<Probe> probes = List.of(new Probe(firstPage, Double.POSITIVE_INFINITY, shards));
+            while (!probes.isEmpty()) {
+                probes = fetchPages(query, probes);
+            }
+        } finally {
+            largeSearchPermits.release();
+        }
+    }
+
+    /** Adds one page per probe and worker, and returns the probes for the further pages that can enter the answer. */
+    private List<Probe> fetchPages(QueryProgress query, List<Probe> probes) {
+        int limit = query.getQuery().getMaxHitCount();
+        List<Probe> nextProbes = new ArrayList<>();
+        dispatcher.runLargeProbes(probes, part -> {
+            Hits page = part.result().hits();
+            if (page == null) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());
+            }
+            int pageSize = part.probe().query().getMaxHitCount();
+            if (page.ids().length == pageSize) {
+                Query nextPage = query.getQuery().withPage(page.findMaxId(), Math.min(limit, 2 * pageSize));
+                nextProbes.add(new Probe(
+                        nextPage, Double.POSITIVE_INFINITY, part.probe().shards()));
+            }
+            scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+                addPart(query, part);
+                return true;
+            });
+        });
+        Hits hits = scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
+        long endId = hits.ids().length == limit ? hits.findMaxId() : Long.MAX_VALUE;
+        nextProbes.removeIf(probe -> probe.query().getAfterId() >= endId);
+        return nextProbes;
+    }
+}

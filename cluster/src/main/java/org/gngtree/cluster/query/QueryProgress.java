@@ -1,0 +1,78 @@
+package org.gngtree.cluster.query;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Explanation;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchCounts;
+import org.gngtree.core.search.ShardRouter;
+
+/** What the receiving node knows of one query's answer so far. Used by one thread at a time. */
+final class QueryProgress {
+    private final Query query;
+    private final HitAccumulator accumulator;
+    private final SearchCounts counts = new SearchCounts();
+    private final Set<String> workers = new HashSet<>();
+    private final BitSet searchedShards = new BitSet();
+    private final BitSet deferredShards = new BitSet();
+
+    QueryProgress(Query query) {
+        this.query = query;
+        this.accumulator = new HitAccumulator(query);
+    }
+
+    void addPart(ProbeDispatcher.Part part) {
+        Hits hits = part.result().hits();
+        if (hits == null && query instanceof Query.Knn) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());
+        }
+        if (hits == null) {
+            deferredShards.or(part.probe().shards());
+            return;
+        }
+        deferredShards.andNot(part.probe().shards());
+        searchedShards.or(part.probe().shards());
+        workers.add(part.worker());
+        counts.addCounts(part.result().counts());
+        accumulator.addHits(hits);
+    }
+
+    /** Returns the probe for the shards that are not searched yet and that the hits so far do not exclude. */
+    Probe createRemainingProbe(ShardRouter router) {
+        double bound = getHits().getBound(query);
+        BitSet shards = router.selectShards(query, bound);
+        shards.andNot(searchedShards);
+        return new Probe(query, bound, shards);
+    }
+
+    Query getQuery() {
+        return query;
+    }
+
+    /** Returns a copy of the set of shards whose search a worker has cancelled. */
+    BitSet getDeferredShards() {
+        return (BitSet) deferredShards.clone();
+    }
+
+    int getHitCount() {
+        return accumulator.getHitCount();
+    }
+
+    Hits getHits() {
+        return accumulator.getHits();
+    }
+
+    Explanation createExplanation(long versionRowCount) {
+        return new Explanation(
+                Math.max(0, versionRowCount - counts.getFilteredRowCount()),
+                counts.getFilteredRowCount(),
+                counts.getComparedRowCount(),
+                counts.getReadCount(),
+                searchedShards.cardinality(),
+                workers.size());
+    }
+}

@@ -1,0 +1,58 @@
+package org.gngtree.cluster.query;
+
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Scheduler;
+
+/**
+ * Admits the searches of one class on a worker. It refuses at once while an earlier search has waited too long for a
+ * thread, which measures the queued work whatever the data and the queries are. Thread-safe.
+ */
+final class SearchQueue {
+    private final Scheduler scheduler;
+    private final Scheduler.WorkClass workClass;
+    private final Duration maxWait;
+
+    /** The arrival times of the searches that have not started, by ascending ticket. */
+    private final SortedMap<Long, Long> arrivalNanoTimes = new TreeMap<>();
+
+    private long nextTicket;
+
+    SearchQueue(Scheduler scheduler, Scheduler.WorkClass workClass, Duration maxWait) {
+        this.scheduler = scheduler;
+        this.workClass = workClass;
+        this.maxWait = maxWait;
+    }
+
+    /** Runs {@code search} as {@link Scheduler#runWork} does, or throws {@link ErrorCode#OVERLOADED}. */
+    <T> T runSearch(Scheduler.Work<T> search) {
+        long ticket = issueTicket();
+        try {
+            return scheduler.runWork(workClass, () -> {
+                removeTicket(ticket);
+                return search.run();
+            });
+        } finally {
+            removeTicket(ticket);
+        }
+    }
+
+    private synchronized long issueTicket() {
+        long nanoTime = scheduler.getNanoTime();
+        if (!arrivalNanoTimes.isEmpty()
+                && nanoTime - arrivalNanoTimes.firstEntry().getValue() > maxWait.toNanos()) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "a worker has searches that have waited over " + maxWait.toSeconds() + " s; retry later");
+        }
+        arrivalNanoTimes.put(nextTicket, nanoTime);
+        return nextTicket++;
+    }
+
+    private synchronized void removeTicket(long ticket) {
+        arrivalNanoTimes.remove(ticket);
+    }
+}

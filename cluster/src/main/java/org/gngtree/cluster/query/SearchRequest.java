@@ -1,0 +1,10 @@
+package org.gngtree.cluster.query;
+
+import java.util.List;
+
+/**
+ * All probes of one request for one worker.
+ *
+ * @param timeoutNanos how long the sender still waits; the worker then cancels the probes
+ */
+record SearchRequest(long buildId, long timeoutNanos, List<Probe> probes) {}

@@ -1,0 +1,96 @@
+package org.gngtree.cluster.query;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.runtime.Scheduler;
+
+/** The timing of this node's search calls, which selects replicas and the hedging delay. Thread-safe. */
+final class WorkerLatencies {
+    static final HedgePolicy BASE_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
+
+    private static final int SAMPLE_COUNT = 32;
+    private static final long MAX_HEDGE_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** A call with this many probes may take twice as long as a call with one. */
+    private static final int PROBES_PER_DELAY = 40;
+
+    private final Scheduler scheduler;
+    private final Map<String, Progress> progressByWorker = new ConcurrentHashMap<>();
+    private final long[] recentNanos = new long[SAMPLE_COUNT];
+    private int nextSample;
+    private volatile long medianNanos;
+
+    WorkerLatencies(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Runs {@code call}, which sends {@code probeCount} probes to {@code worker}, and records its timing. */
+    <T> T timeCall(String worker, int probeCount, Supplier<T> call) {
+        long startNanoTime = scheduler.getNanoTime();
+        progressByWorker.merge(
+                worker, new Progress(1, startNanoTime), (old, _) -> new Progress(old.pendingCount + 1, old.nanoTime));
+        try {
+            T reply = call.get();
+            addSample((long) ((scheduler.getNanoTime() - startNanoTime) / computeDelayFactor(probeCount)));
+            return reply;
+        } finally {
+            progressByWorker.computeIfPresent(
+                    worker,
+                    (_, old) ->
+                            old.pendingCount == 1 ? null : new Progress(old.pendingCount - 1, scheduler.getNanoTime()));
+        }
+    }
+
+    /** Returns a policy whose delays grow with the median call, so that hedging does not multiply an overload. */
+    HedgePolicy createHedgePolicy(int probeCount) {
+        double factor = computeDelayFactor(probeCount);
+        long maxDelayNanos = Math.clamp(4 * medianNanos, BASE_HEDGE.maxDelay().toNanos(), MAX_HEDGE_NANOS);
+        return new HedgePolicy(
+                Duration.ofNanos((long) (getMinDelayNanos() * factor)),
+                BASE_HEDGE.medianFactor(),
+                Duration.ofNanos((long) (maxDelayNanos * factor)));
+    }
+
+    /**
+     * Moves the workers that have stopped replying to the end. The order is kept otherwise, so all nodes read a shard's
+     * rows from its first replica, and only a third of a worker's files compete for its page cache.
+     */
+    List<String> orderReplicas(List<String> replicas) {
+        List<String> ordered = new ArrayList<>(replicas.size());
+        int responsiveCount = 0;
+        for (String worker : replicas) {
+            Progress progress = progressByWorker.get(worker);
+            boolean isStalled =
+                    progress != null && scheduler.getNanoTime() - progress.nanoTime > 2 * getMinDelayNanos();
+            ordered.add(isStalled ? ordered.size() : responsiveCount++, worker);
+        }
+        return ordered;
+    }
+
+    private long getMinDelayNanos() {
+        return Math.clamp(2 * medianNanos, BASE_HEDGE.minDelay().toNanos(), MAX_HEDGE_NANOS / 2);
+    }
+
+    private static double computeDelayFactor(int probeCount) {
+        return 1 + (probeCount - 1.0) / PROBES_PER_DELAY;
+    }
+
+    private synchronized void addSample(long nanos) {
+        recentNanos[nextSample] = nanos;
+        nextSample = (nextSample + 1) % SAMPLE_COUNT;
+        if (nextSample % (SAMPLE_COUNT / 4) == 0) {
+            long[] sorted = recentNanos.clone();
+            Arrays.sort(sorted);
+            medianNanos = sorted[SAMPLE_COUNT / 2];
+        }
+    }
+
+    /** The unanswered calls to a worker, and the time of its last reply or else of the first of them. */
+    private record Progress(int pendingCount, long nanoTime) {}
+}

@@ -1,0 +1,70 @@
+package org.gngtree.cluster.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.junit.jupiter.api.Test;
+
+/** Tests the parts that keep an overload or a stalled worker from spreading. */
+class OverloadTest {
+    private static final List<String> REPLICAS = List.of("a", "b", "c");
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final WorkerLatencies latencies = new WorkerLatencies(scheduler);
+
+    @Test
+    void queueRefusesOnlyWhileASearchHasWaitedTooLong() {
+        SearchQueue queue = new SearchQueue(scheduler, Scheduler.WorkClass.QUERY, Duration.ofSeconds(2));
+        scheduler.delayNextWork(() -> {
+            scheduler.advanceTime(Duration.ofSeconds(1));
+            assertThat(queue.runSearch(() -> "early")).isEqualTo("early");
+            scheduler.advanceTime(Duration.ofSeconds(2));
+            assertThatThrownBy(() -> queue.runSearch(() -> "late"))
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+        });
+
+        assertThat(queue.runSearch(() -> queue.runSearch(() -> "started"))).isEqualTo("started");
+    }
+
+    @Test
+    void firstReplicaIsPreferredUnlessItIsStalled() {
+        latencies.timeCall("a", 1, () -> {
+            scheduler.advanceTime(Duration.ofMillis(50));
+            assertThat(latencies.orderReplicas(REPLICAS)).isEqualTo(REPLICAS);
+            scheduler.advanceTime(Duration.ofMillis(100));
+            assertThat(latencies.orderReplicas(REPLICAS)).containsExactly("b", "c", "a");
+            return true;
+        });
+
+        assertThat(latencies.orderReplicas(REPLICAS)).isEqualTo(REPLICAS);
+    }
+
+    @Test
+    void hedgingDelayFollowsTheMedianCallAndNotOneSlowCall() {
+        recordCalls(1, Duration.ofSeconds(20));
+        recordCalls(31, Duration.ofMillis(5));
+        assertThat(latencies.createHedgePolicy(1)).isEqualTo(WorkerLatencies.BASE_HEDGE);
+        assertThat(latencies.createHedgePolicy(41).minDelay()).isEqualTo(Duration.ofMillis(120));
+
+        recordCalls(32, Duration.ofMillis(500));
+        assertThat(latencies.createHedgePolicy(1))
+                .isEqualTo(new HedgePolicy(Duration.ofSeconds(1), 4, Duration.ofSeconds(2)));
+    }
+
+    private void recordCalls(int callCount, Duration duration) {
+        for (int call = 0; call < callCount; call++) {
+            latencies.timeCall("a", 1, () -> {
+                scheduler.advanceTime(duration);
+                return true;
+            });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.Explanation;
+import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.filter.ReferenceDistance;
+import org.gngtree.core.search.Query;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.runtime.EventLoop;
+import org.gngtree.simulation.runtime.Machine;
+import org.junit.jupiter.api.Test;
+
+/** Scripted scenarios for batches, deadlines, row lookup and answers that exceed the interactive limits. */
+class QueryFeaturesTest {
+    private static final String DATASET = "dataset";
+    private static final float[] PROBE = {0.25f, 0.5f};
+    private static final QueryRequest FULL_BOX = QueryRequest.createBox(new float[] {-9, -9}, new float[] {9, 9});
+
+    private final EventLoop loop = new EventLoop(1, null);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            loop,
+            new ClusterShape(
+                    1,
+                    4,
+                    1,
+                    1_000_000,
+                    new Machine.Hardware(1, 1_000_000, 1_000_000),
+                    ClusterSettings.createDefault(List.of("coordinator-0"), 4, 1L << 30)),
+            NodeFactory.PRODUCTION);
+    private final Client client = new Client(cluster);
+
+    @Test
+    void batchEqualsTheScanWithAndWithoutAWorker() {
+        List<QueryRequest> queries = List.of(
+                QueryRequest.createKnn(PROBE, 10).withExplain(),
+                QueryRequest.createKnn(new float[] {5, -5}, 10_000),
+                QueryRequest.createRadius(PROBE, 0.05),
+                QueryRequest.createRadius(new float[] {50, 50}, 1),
+                QueryRequest.createRadius(PROBE, 0.9).withPage(1000L, 60_000),
+                FULL_BOX);
+        runScenario(100_000, () -> {
+            List<Answer> expected = queries.stream()
+                    .map(query -> callApi(api -> api.runScan(DATASET, query)))
+                    .toList();
+            for (int attempt = 0; attempt < 2; attempt++) {
+                List<Answer> answers = callApi(api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(queries)));
+                assertThat(answers)
+                        .extracting(Answer::ids)
+                        .containsExactlyElementsOf(
+                                expected.stream().map(Answer::ids).toList());
+                assertThat(answers)
+                        .extracting(Answer::squaredDistances)
+                        .containsExactlyElementsOf(
+                                expected.stream().map(Answer::squaredDistances).toList());
+                Explanation explanation = answers.getFirst().explain();
+                assertThat(explanation.prunedRowCount() + explanation.filteredRowCount())
+                        .isEqualTo(100_000);
+                assertThat(explanation.comparedRowCount()).isBetween(10L, explanation.filteredRowCount());
+                assertThat(explanation.workerCount()).isBetween(1, explanation.shardCount());
+                assertThat(answers.getLast().explain()).isNull();
+
+                long id = answers.getFirst().ids()[0];
+                float[] row = callApi(api -> api.getRow(DATASET, id)).vector();
+                assertThat(ReferenceDistance.computeSquaredDistance(PROBE, row, 0))
+                        .isEqualTo(answers.getFirst().squaredDistances()[0]);
+                cluster.getNode("worker-1").getMachine().cutPower();
+            }
+        });
+    }
+
+    @Test
+    void tooManyHitsAreRefusedAndCanBePaged() {
+        int rowCount = Query.MAX_HIT_COUNT + 1;
+        runScenario(rowCount, () -> {
+            assertError(api -> api.runQuery(DATASET, FULL_BOX), ErrorCode.TOO_MANY_HITS, "after_id");
+            QueryRequest half = FULL_BOX.withPage(null, 600_000);
+            assertError(
+                    api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(List.of(half, half))),
+                    ErrorCode.TOO_MANY_HITS,
+                    "the batch");
+            long[] first = callApi(api -> api.runQuery(DATASET, half)).ids();
+            long[] second = callApi(api -> api.runQuery(DATASET, half.withPage(599_999L, 600_000)))
+                    .ids();
+            assertThat(Arrays.equals(first, LongStream.range(0, 600_000).toArray()))
+                    .isTrue();
+            assertThat(Arrays.equals(second, LongStream.range(600_000, rowCount).toArray()))
+                    .isTrue();
+        });
+    }
+
+    /** In sorted input the smallest ids are in few shards, whose workers must supply several pages. */
+    @Test
+    void pageOfSortedInputEqualsTheScan() {
+        runScenario(new GenerateRequest(200_000L, "skewed", 1L, 2, true), () -> {
+            QueryRequest page = QueryRequest.createRadius(PROBE, 100).withPage(10L, 40_000);
+            assertThat(callApi(api -> api.runQuery(DATASET, page)).ids())
+                    .isEqualTo(callApi(api -> api.runScan(DATASET, page)).ids());
+        });
+    }
+
+    @Test
+    void invalidRequestsAndTimeoutsHaveTheirOwnErrors() {
+        QueryRequest valid = QueryRequest.createKnn(PROBE, 1);
+        runScenario(1000, () -> {
+            assertError(
+                    api -> api.runQuery(DATASET, valid.withTimeout(1e-4)), ErrorCode.DEADLINE_EXCEEDED, "timed out");
+            assertThat(callApi(api -> api.runQuery(DATASET, valid.withTimeout(10.0)))
+                            .ids())
+                    .hasSize(1);
+            assertError(
+                    api -> api.runQuery(DATASET, valid.withTimeout(0.0)), ErrorCode.INVALID_REQUEST, "timeout_seconds");
+            assertError(api -> api.getRow(DATASET, 1000), ErrorCode.NOT_FOUND, "no row 1000");
+            assertError(api -> api.getRow(DATASET, -1), ErrorCode.NOT_FOUND, "no row -1");
+            assertInvalidBatch(List.of(), "length of 'queries'");
+            assertInvalidBatch(List.of(valid, valid.withVersion(1L)), "queries[1]: 'version'");
+            assertInvalidBatch(List.of(valid, QueryRequest.createKnn(PROBE, 0)), "queries[1]: k must");
+            assertInvalidBatch(List.of(valid, QueryRequest.createKnn(new float[3], 1)), "queries[1] has dimension 3");
+            assertInvalidBatch(Collections.nCopies(11, QueryRequest.createKnn(PROBE, 10_000)), "the sum of k");
+        });
+    }
+
+    private void assertInvalidBatch(List<QueryRequest> queries, String expectedMessage) {
+        assertError(
+                api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(queries)),
+                ErrorCode.INVALID_REQUEST,
+                expectedMessage);
+    }
+
+    private void assertError(Function<ClusterApi, Object> call, ErrorCode expectedCode, String expectedMessage) {
+        assertThatThrownBy(() -> callApi(call))
+                .hasMessageContaining(expectedMessage)
+                .isInstanceOfSatisfying(
+                        ApiException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+    }
+
+    private <T> T callApi(Function<ClusterApi, T> call) {
+        return client.callNode(cluster.getNode("worker-0"), call);
+    }
+
+    private void runScenario(long rowCount, Runnable checks) {
+        runScenario(new GenerateRequest(rowCount, "uniform", 1L, 2, false), checks);
+    }
+
+    private void runScenario(GenerateRequest rows, Runnable checks) {
+        AtomicBoolean isComplete = new AtomicBoolean();
+        CompletableFuture<Void> scenario = client.startTask(() -> {
+            client.callWithRetries("generate", api -> api.generateDataset(DATASET, rows, "generate"));
+            BuildRequest request = ApiJson.MAPPER.readValue("{}", BuildRequest.class);
+            long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build"))
+                    .id();
+            while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
+                client.sleep(Duration.ofSeconds(1));
+            }
+            checks.run();
+            isComplete.set(true);
+        });
+        loop.runUntil(scenario::isDone);
+
+        assertThat(loop.getTrace().getViolation()).isNull();
+        assertThat(isComplete).isTrue();
+    }
+}
