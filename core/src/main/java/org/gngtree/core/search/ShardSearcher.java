@@ -12,9 +12,6 @@ import org.gngtree.core.shard.StoredSubtree;
 
 /** Exact search over open shards, one subtree at a time. Thread-safe. */
 public final class ShardSearcher {
-    /** Each task of a batch searches this many of its nearest subtrees first, so that it has a bound for the rest. */
-    private static final int SEED_SUBTREE_COUNT = 2;
-
     private ShardSearcher() {}
 
     /**
@@ -41,14 +38,9 @@ public final class ShardSearcher {
         for (SearchTask task : tasks) {
             TaskSearcher searcher = new TaskSearcher(task, reader);
             searchers.add(searcher);
-            List<StoredSubtree> subtrees = searcher.rankSubtrees();
-            for (int rank = 0; rank < subtrees.size(); rank++) {
-                if (rank < SEED_SUBTREE_COUNT) {
-                    searcher.searchSubtree(subtrees.get(rank), true);
-                } else {
-                    visitors.computeIfAbsent(subtrees.get(rank), _ -> new ArrayList<>())
-                            .add(searcher);
-                }
+            searcher.searchSeedSubtrees();
+            for (StoredSubtree subtree : searcher.rankOtherSubtrees()) {
+                visitors.computeIfAbsent(subtree, _ -> new ArrayList<>()).add(searcher);
             }
         }
         for (Map.Entry<StoredSubtree, List<TaskSearcher>> entry : visitors.entrySet()) {

@@ -3,6 +3,7 @@ package org.gngtree.core.search;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -23,7 +24,10 @@ import org.gngtree.core.shard.StoredSubtree;
  * storage order, which the processor prefetches. Range queries visit subtrees with small ids first, for their page limit.
  */
 final class TaskSearcher {
+    private static final int SEED_SUBTREE_COUNT = 2;
+
     private final SearchTask task;
+    private final List<StoredSubtree> seeds = new ArrayList<>();
     private final QueryShape shape;
     private final boolean isKnn;
     private final HitCollector collector;
@@ -32,6 +36,9 @@ final class TaskSearcher {
     private boolean isCancelled;
 
     TaskSearcher(SearchTask task, RecordReader reader) {
+        for (Shard shard : task.shards()) {
+            task.query().checkDimension(shard.getDimension());
+        }
         this.task = task;
         shape = QueryShape.of(task.query());
         isKnn = task.query() instanceof Query.Knn;
@@ -39,13 +46,40 @@ final class TaskSearcher {
         scanner = new LeafScanner(shape, collector, counts, reader, task.query().getDimension());
     }
 
-    /** Returns the subtrees that can hold a hit, most promising first. */
-    List<StoredSubtree> rankSubtrees() {
+    /** Gives a kNN query without a bound its first one, from the subtrees with the nearest centres. */
+    void searchSeedSubtrees() throws IOException {
+        if (!(task.query() instanceof Query.Knn knn) || task.bound() < Double.POSITIVE_INFINITY) {
+            return;
+        }
+        Queue<Visit> nearest = new PriorityQueue<>(Comparator.reverseOrder());
+        for (Shard shard : task.shards()) {
+            for (StoredSubtree subtree : shard.getSubtrees()) {
+                ShardNode root = subtree.getRoot();
+                double distance = root.region().estimateCentreDistance(knn.vector());
+                if (nearest.size() < SEED_SUBTREE_COUNT || distance < nearest.element().priority) {
+                    nearest.add(new Visit(distance, root.minId(), 0, subtree, root));
+                }
+                if (nearest.size() > SEED_SUBTREE_COUNT) {
+                    nearest.remove();
+                }
+            }
+        }
+        while (!nearest.isEmpty()) {
+            seeds.addFirst(nearest.remove().subtree);
+        }
+        for (StoredSubtree seed : seeds) {
+            searchSubtree(seed, true);
+        }
+    }
+
+    /** Returns the subtrees other than the seeds that can still hold a hit, most promising first. */
+    List<StoredSubtree> rankOtherSubtrees() {
         Queue<Visit> visits = new PriorityQueue<>();
         for (Shard shard : task.shards()) {
-            task.query().checkDimension(shard.getDimension());
             for (StoredSubtree subtree : shard.getSubtrees()) {
-                enqueueNode(subtree, subtree.getRoot(), isKnn, visits);
+                if (!seeds.contains(subtree)) {
+                    enqueueNode(subtree, subtree.getRoot(), isKnn, visits);
+                }
             }
         }
         List<StoredSubtree> subtrees = new ArrayList<>();
@@ -66,9 +100,9 @@ final class TaskSearcher {
                 ? ProjectedFilter.create(codes, ball.vector(), distance.centreDistance())
                 : null;
         if (codes != null && filter != null) {
-            searchProjectedLeaves(subtree, codes, filter, isKnn && isSeed);
+            searchProjectedLeaves(subtree, codes, filter, isSeed);
         } else {
-            searchNodes(subtree, isKnn && isSeed);
+            searchNodes(subtree, isSeed);
         }
     }
 
