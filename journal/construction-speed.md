@@ -1,14 +1,14 @@
 # Construction speed and shard size
 
 Figures are measured unless labelled. The machine is a 32-vCPU AMD EPYC (family 26) VM with AVX-512 and Temurin 25.
-**It was shared and overloaded,** with a load average of 25 to 310. Runs were pinned, but the same run varied by 2x, and
+**It was shared and overloaded,** with a load average of 20 to 310. Runs were pinned, but the same run varied by 2x, and
 sometimes more, so only large differences mean anything. The VM has no hardware counters; profiles are `perf record -e cpu-clock`.
 Rows have 64 dimensions. No change below altered a tree digest.
 
 ## Problem
 
 `local build --threads 1` should construct at three times the rate of Faiss' adaptive k-means tree. In a new JVM it reached
-0.8 to 1.1 times. **It now reaches 1.0 to 2.1 times, so the target is still missed.**
+0.8 to 1.1 times. **Its medians are now 1.0 to 2.1 times, so the target is still missed.**
 
 ```sh
 benchmarks/compare-construction /path/to/benchmark_peers.py /path/to/python --core 24
@@ -21,14 +21,25 @@ benchmarks/compare-construction /path/to/benchmark_peers.py /path/to/python --co
 | `skewed`, 8M | 7.88, 8.61, 6.91 | 18.97, 11.99, 14.61 | 2.11 | 23.8, 28.0, 21.0 | 0.962 | 1.001 |
 | `manifold`, 8M | 7.50, 9.73, 7.85 | 24.05, 11.81, 10.72 | 1.37 | 24.0, 30.5, 25.5 | 1.000 | 1.013 |
 
+A second series, at a load average of 20 to 27 instead of 25 to 150, gave the same quality ratios:
+
+| Input | `construction_seconds` | Faiss, seconds | Median rate ratio | `total_seconds` |
+|---|---|---|---|---|
+| `skewed`, 2M | 1.85, 2.05, 2.52 | 2.27, 2.93, 2.42 | 1.23 | 7.1, 8.0, 9.3 |
+| `manifold`, 2M | 2.62, 2.70, 2.01 | 3.51, 3.50, 2.82 | 1.34 | 10.1, 10.8, 8.5 |
+| `skewed`, 8M | 7.39, 6.84, 4.97 | 10.13, 10.72, 10.94 | 1.57 | 22.2, 21.1, 15.4 |
+| `manifold`, 8M | 7.58, 7.88, 7.22 | 12.56, 8.28, 9.31 | 1.29 | 24.5, 24.3, 21.9 |
+
 | `skewed`, alternating on one core | Before | After |
 |---|---|---|
 | 2M, `construction_seconds` | 3.69, 4.65, 7.38 | 2.81, 2.70, 3.59 |
 | 2M, `total_seconds` | 9.9, 12.6, 18.1 | 10.2, 10.2, 14.8 |
+| 2M, second series, `construction_seconds` | 3.78, 3.72, 4.01 | 1.98, 2.11, 2.60 |
+| 2M, second series, `total_seconds` | 11.1, 11.1, 11.1 | 8.2, 7.8, 10.0 |
 | 8M, `construction_seconds` | 12.3, 26.8, 8.2 | 7.1, 9.4, 8.9 |
 | 8M, `total_seconds` | 26.4, 48.3, 18.7 | 21.9, 27.6, 26.2 |
 
-The total gained little, because writing now also packs rows and trains a projection for the query filter.
+The total gained less, because writing now also packs rows and trains a projection for the query filter.
 
 ## Roofline
 
@@ -43,9 +54,10 @@ Nanoseconds per row. A row of 8M `skewed` is assigned about four times, and trai
 | Minimum keys, statistics, labels, boxes and hashes | about 60 (estimated) | about 190 | about 120 |
 | Garbage collection, whole build | 0 | 150 | 42 |
 
-The floor is about 315 ns, and Faiss took 1,150 to 1,900 in most runs. A ratio of three therefore leaves 70 to 320 ns per row
-for everything else, which is 0.15 to 0.65 s at 2M rows. The JIT compilers alone took 5.3 of the 13.4 CPU seconds of the whole
-2M build, and from the compilation log about 1 s of that fell in construction. On one core, a new JVM cannot meet the target at 2M rows.
+The floor is about 315 ns, and Faiss took 1,050 to 1,900 in most runs. A ratio of three therefore leaves 35 to 320 ns per row
+for everything else, which is 0.07 to 0.65 s at 2M rows. The JIT compilers alone took 5.3 of the 13.4 CPU seconds of the whole
+2M build, and from the compilation log about 1 s of that fell in construction. On one core, that alone exceeds the
+margin at 2M rows. At 8M rows the gap is mostly the compiled code, which takes about twice its floor.
 
 Compiling all construction code during the kernel warm-up would raise the reported ratio without saving a user any time, so it
 was not done. The warm-up, about 1 s, is outside `construction_seconds` as before.
