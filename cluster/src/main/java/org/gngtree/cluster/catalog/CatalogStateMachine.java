@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     private static final int MAX_RECENT_ENTRY_COUNT = 4096;
 
+    /** Keeps an update well below the size limit of a message. A replica that lags by more receives a snapshot. */
+    static final int MAX_RECENT_BYTES = 16 << 20;
+
     private final NavigableMap<Long, RecentEntry> recentEntries = new TreeMap<>();
+    private long recentBytes;
     private volatile Catalog catalog = Catalog.EMPTY;
     private byte @Nullable [] snapshot;
     private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
@@ -38,8 +42,9 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         CompletableFuture<Boolean> change;
         synchronized (this) {
             recentEntries.put(catalog.revision(), new RecentEntry(catalog.historyHash(), command));
-            if (recentEntries.size() > MAX_RECENT_ENTRY_COUNT) {
-                recentEntries.pollFirstEntry();
+            recentBytes += command.length;
+            while (recentEntries.size() > MAX_RECENT_ENTRY_COUNT || recentBytes > MAX_RECENT_BYTES) {
+                recentBytes -= recentEntries.pollFirstEntry().getValue().bytes().length;
             }
             catalog = transition.catalog();
             snapshot = null;
@@ -63,6 +68,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         catalog = CatalogFormat.decodeValue(restoredSnapshot, Catalog.class);
         snapshot = restoredSnapshot;
         recentEntries.clear();
+        recentBytes = 0;
     }
 
     /** Returns what brings a replica with {@code revision} and {@code historyHash} up to date. */
