@@ -21,6 +21,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.UnsupportedFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +96,7 @@ public final class BlobStore {
         return Math.max(0, scheduler.runWork(Scheduler.WorkClass.DISK, disk::getUsableBytes) - reservedBytes);
     }
 
-    /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged. */
+    /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged; another format version does not. */
     public <T> T readBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
         return openBlob(name, workClass, source -> {
             try (source) {
@@ -111,11 +112,18 @@ public final class BlobStore {
             try {
                 source = disk.openFile(name);
                 return reader.readFile(source);
-            } catch (IOException | UncheckedIOException error) {
-                markDamaged(name, error.toString());
+            } catch (IOException | RuntimeException error) {
                 if (source != null) {
                     source.close();
                 }
+                if (error instanceof UnsupportedFormatException) {
+                    throw new ApiException(
+                            ErrorCode.UNAVAILABLE, "file " + name + " needs another release: " + error.getMessage());
+                }
+                if (error instanceof RuntimeException && !(error instanceof UncheckedIOException)) {
+                    throw error;
+                }
+                markDamaged(name, error.toString());
                 throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
             }
         });
