@@ -38,7 +38,7 @@ public final class ManifestCache {
     private final NodeContext node;
     private final BlobStore store;
     private final BlobTransfer transfer;
-    private final Memoizer<Long, LoadedManifest> manifests = new Memoizer<>();
+    private final Memoizer<ManifestKey, LoadedManifest> manifests = new Memoizer<>();
     private final Memoizer<PieceRequest, ByteBuffer> forwardedPieces = new Memoizer<>();
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
@@ -55,7 +55,7 @@ public final class ManifestCache {
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
-        return manifests.getValue(BlobNames.getOwnerId(blob.name()), () -> {
+        return manifests.getValue(new ManifestKey(BlobNames.getOwnerId(blob.name()), blob.checksum()), () -> {
             byte[] bytes = fetchBytes(blob);
             return node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> {
                 Manifest manifest = Manifest.fromBytes(bytes);
@@ -68,7 +68,7 @@ public final class ManifestCache {
     public void evictManifests(Catalog catalog) {
         LongPredicate isObsolete = buildId ->
                 !catalog.isOwnerActive(buildId) && !catalog.blobs().containsKey(BlobNames.getManifestName(buildId));
-        manifests.removeKeys(isObsolete::test);
+        manifests.removeKeys(key -> isObsolete.test(key.buildId()));
         forwardedPieces.removeKeys(request -> isObsolete.test(request.getOwnerId()));
     }
 
@@ -126,6 +126,9 @@ public final class ManifestCache {
 
     /** A manifest with its router. */
     public record LoadedManifest(Manifest manifest, ShardRouter router) {}
+
+    /** Includes the checksum, because a forced recovery that loses log entries reuses their build ids. */
+    private record ManifestKey(long buildId, int checksum) {}
 
     private record PieceRequest(Blob blob, long position, int length) implements TrafficMeter.Metered {
         @Override
