@@ -51,6 +51,18 @@ later, acknowledged `setDraining(false)`; in 6871 it had waited on a paused node
 The expectation was many more bugs. The first 558 seeds passed on the first run, which raised doubt about the checks and led to the
 mutations below, and to stricter checks: partial partitions, one-way outages, and a build that must finish without two workers.
 
+### Independent review of the five corrections
+
+A model that wrote neither the simulation nor the corrections read each one against the code and the promise that it checks.
+
+| Correction | Promise | Verdict |
+|---|---|---|
+| Lost input (623, 1693) | A build fails only once every replica is confirmed gone | **Justified, but weaker than before.** Truncation and deletion no longer cover a loss that only a checksum reveals, and any error passed, an internal one included. Now the error must name the chunk, and `DamagedInputTest` corrupts the same byte of every replica. |
+| Waiting reason (1339, 1702, 1838) | Unreachable input makes a build wait and say why | **As strict.** The 10-minute limit is unchanged, one failed call is now a violation, and a failed build has no waiting reason. Like the old check, it accepts any text. |
+| Retired nodes (1388) | One intact replica suffices | **As strict.** A retired node never restarts, so a file on its disk was no replica. Live nodes get the same faults as before. |
+| Refusal (237) | No call hangs | **As strict.** TCP repeats a SYN whose reset is lost. A lasting partition still ends in the liveness timeout. |
+| Replica count (1219, 6871) | Three replicas, capped at the configured worker count | **As strict.** The expected count never falls below `min(3, configured workers)`, whatever drains. It shares `Member.acceptsData` with the system, so it cannot detect a defect in that method. |
+
 ## Planted bugs
 
 `PlantedBugTest` wraps interfaces, so that it survives refactoring and needs no switch in production code. First failing

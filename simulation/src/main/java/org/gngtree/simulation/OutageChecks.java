@@ -86,16 +86,18 @@ final class OutageChecks {
         Objects.requireNonNull(checks.get(name)).run();
     }
 
-    /** Destroys every replica of an input chunk, and checks that a build fails with an error and changes nothing. */
+    /** Destroys every replica of an input chunk, and checks that a build fails, names it and changes nothing. */
     void checkLostInput(BuildHistory buildHistory) {
         trace.incrementCounter("loss of input");
         long version = dataset.getAcknowledgedVersion();
-        faults.destroyFile(drawChunk().name());
+        String chunkName = drawChunk().name();
+        faults.destroyFile(chunkName);
         buildHistory.expectFailure();
         convergence.runInTime("lost-input-fails-build", () -> {
             BuildStatus status = builds.awaitBuild(builds.submitBuild(dataset));
             trace.require(
-                    status.state() == BuildState.FAILED && status.error() != null,
+                    status.state() == BuildState.FAILED
+                            && String.valueOf(status.error()).contains(chunkName),
                     "lost-input-fails-build",
                     status::toString);
         });

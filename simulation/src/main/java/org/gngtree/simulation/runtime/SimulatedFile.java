@@ -42,6 +42,12 @@ public final class SimulatedFile {
         }
     }
 
+    /** Inverts the byte at {@code position}. */
+    public void invertByte(int position) {
+        damaged = true;
+        bytes[position] = (byte) ~bytes[position];
+    }
+
     /** Cuts the file off after {@code newSize} bytes, which must be fewer than it has. */
     public void truncateContents(int newSize) {
         damaged = true;

@@ -1,0 +1,46 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.Blob;
+import org.junit.jupiter.api.Test;
+
+class DamagedInputTest {
+    /** The files keep their size, so only a checksum reveals the loss. */
+    @Test
+    void buildFailsIfEveryReplicaHasTheSameCorruptRow() {
+        ScriptedCluster scripted = new ScriptedCluster();
+        scripted.runScenario(() -> {
+            scripted.importer.appendRows(1000);
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.convergence.awaitStorage();
+            Blob chunk = scripted.cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(blob -> blob.name().contains("-chunk-"))
+                    .max(Comparator.comparingLong(Blob::size))
+                    .orElseThrow();
+            for (String worker : chunk.replicas()) {
+                scripted.cluster
+                        .getNode(worker)
+                        .getMachine()
+                        .getDisk()
+                        .getFiles()
+                        .get(chunk.name())
+                        .invertByte((int) chunk.size() / 2);
+            }
+            scripted.buildHistory.expectFailure();
+
+            scripted.convergence.runInTime("lost-input-fails-build", () -> {
+                BuildStatus status = scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+                assertThat(status.state()).isEqualTo(BuildState.FAILED);
+                assertThat(status.error()).contains(chunk.name());
+            });
+
+            assertThat(scripted.queries.sendQuery(
+                            scripted.client.drawNode(), scripted.queries.createFullQuery(), false, 1))
+                    .isEmpty();
+        });
+    }
+}
