@@ -44,7 +44,7 @@ public interface ClusterApi {
     DatasetStatus getDataset(String dataset);
 
     /** {@code DELETE /v1/datasets/{name}}: removes the rows and all versions. Refused while a build needs them. */
-    void deleteDataset(String dataset);
+    void deleteDataset(String dataset, @Nullable String idempotencyKey);
 
     /** {@code PUT /v1/datasets/{name}/retention?version_count=N}: sets how many versions are kept. */
     DatasetStatus setRetention(String dataset, int versionCount);

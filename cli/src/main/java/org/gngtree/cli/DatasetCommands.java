@@ -49,7 +49,7 @@ final class DatasetCommands {
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            client.deleteDataset(name);
+            client.deleteDataset(name, null);
             console.printResult(Map.of("deleted", name));
         }
     }

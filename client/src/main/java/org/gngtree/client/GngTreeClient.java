@@ -128,8 +128,8 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public void deleteDataset(String dataset) {
-        caller.executeCall(createDatasetCall("DELETE", dataset, ""));
+    public void deleteDataset(String dataset, @Nullable String idempotencyKey) {
+        caller.executeCall(createDatasetCall("DELETE", dataset, "").withIdempotencyKey(idempotencyKey));
     }
 
     @Override

@@ -190,7 +190,8 @@ class GngTreeClientTest {
     void refusesNamesThatAreNotOnePathSegment(String name) throws IOException {
         FakeNode node = cluster.addNode(_ -> SUCCESS);
 
-        assertThatThrownBy(() -> cluster.createClient().deleteDataset(name)).hasMessageContaining("not a valid name");
+        assertThatThrownBy(() -> cluster.createClient().deleteDataset(name, null))
+                .hasMessageContaining("not a valid name");
         assertThat(node.getRequests()).isEmpty();
     }
 

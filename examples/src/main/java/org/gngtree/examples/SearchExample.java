@@ -55,7 +55,7 @@ public final class SearchExample {
             System.out.println("nearest rows: " + Arrays.toString(answer.ids()));
             System.out.println("squared distances: " + Arrays.toString(answer.squaredDistances()));
 
-            client.deleteDataset(dataset);
+            client.deleteDataset(dataset, null);
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
@@ -173,12 +172,8 @@ public final class Simulation {
     }
 
     private void deleteDataset(String name) {
-        // A retry of a deletion that has succeeded finds no dataset.
         convergence.runInTime(
                 "dataset-deleted",
-                () -> client.tryWithRetries("delete " + name, ErrorCode.NOT_FOUND, api -> {
-                    api.deleteDataset(name);
-                    return true;
-                }));
+                () -> client.runWithRetries("delete " + name, api -> api.deleteDataset(name, "final-deletion")));
     }
 }

@@ -136,8 +136,8 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public void deleteDataset(String dataset) {
-        catalogClient.submitCommand(new DatasetCommands.DeleteDataset(resolveKey(null), dataset));
+    public void deleteDataset(String dataset, @Nullable String idempotencyKey) {
+        catalogClient.submitCommand(new DatasetCommands.DeleteDataset(resolveKey(idempotencyKey), dataset));
         versionLoader.activateRevision(node.getCatalog().revision());
     }
 

@@ -78,7 +78,8 @@ final class ApiRoutes {
                 Route.createJson("GET /v1/datasets/{name}", request -> api.getDataset(request.getString("name")))
                         .withQueryRole(),
                 Route.createEmpty(
-                        "DELETE /v1/datasets/{name}", request -> api.deleteDataset(request.getString("name"))),
+                        "DELETE /v1/datasets/{name}",
+                        request -> api.deleteDataset(request.getString("name"), request.getIdempotencyKey())),
                 Route.createJson(
                         "GET /v1/datasets/{name}/files",
                         request -> Map.of("files", api.listFiles(request.getString("name")))),

@@ -50,7 +50,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/generate | {"count":9,"distribution":"x","seed":1} | 200 | generateDataset["d",{"count":9,"distribution":"x","seed":1},"key"]
                     GET /v1/datasets | '' | 200 | listDatasets
                     GET /v1/datasets/a%20b | '' | 200 | getDataset["a b"]
-                    DELETE /v1/datasets/d | '' | 204 | deleteDataset["d"]
+                    DELETE /v1/datasets/d | '' | 204 | deleteDataset["d","key"]
                     PUT /v1/datasets/d/retention?version_count=3 | '' | 200 | setRetention["d",3]
                     POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,"key"]
                     GET /v1/datasets/d/files | '' | 200 | listFiles["d"]
