@@ -28,6 +28,7 @@ final class ClusterStarter {
     private final String javaOptions;
     private final Map<NodeProcess, Process> startedProcesses = new LinkedHashMap<>();
     private final long startNanos = System.nanoTime();
+    private boolean hasPortConflict;
 
     ClusterStarter(LoopbackCluster cluster, List<NodeProcess> nodes, String javaOptions) {
         this.cluster = cluster;
@@ -58,10 +59,26 @@ final class ClusterStarter {
         }
     }
 
+    /** Returns whether {@link #startNodes} failed because another process uses a port of a node. */
+    boolean hasPortConflict() {
+        return hasPortConflict;
+    }
+
+    /** Kills the processes that this object started, and waits for their exit. */
+    void killStartedNodes() throws InterruptedException {
+        startedProcesses.values().forEach(Process::destroyForcibly);
+        for (Process process : startedProcesses.values()) {
+            process.waitFor();
+        }
+    }
+
     private void ensureRunning(NodeProcess node) throws IOException {
         String name = node.getNode().name();
         Process process = startedProcesses.get(node);
         if (process != null && !process.isAlive()) {
+            // The other process may have released the port since the bind failed.
+            hasPortConflict =
+                    node.findUsedPort().isPresent() || node.readLastLogLine().contains("already in use");
             throw new CommandFailure("%s exited with status %d; %s ends with: %s"
                     .formatted(name, process.exitValue(), node.getLogFile(), node.readLastLogLine()));
         }
@@ -72,6 +89,7 @@ final class ClusterStarter {
         if (usedPort.isEmpty()) {
             startedProcesses.put(node, node.startProcess("-Xms64m -Xmx" + computeHeapMebibytes() + "m " + javaOptions));
         } else if (hasElapsed(GRACE_PERIOD)) {
+            hasPortConflict = true;
             throw new CommandFailure(
                     "cannot start %s: another process uses its port %d".formatted(name, usedPort.getAsInt()));
         }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.NodeRole;
 import org.gngtree.api.NodeStatus;
@@ -33,6 +35,7 @@ public final class LoopbackCluster implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_START_ATTEMPT_COUNT = 4;
 
     private final Path directory;
     private final ClusterConfiguration configuration;
@@ -65,9 +68,26 @@ public final class LoopbackCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         PrivateFiles.createDirectories(directory);
         try (var _ = lockDirectory(directory)) {
-            shape.writeConfiguration(directory);
-            try (LoopbackCluster cluster = open(directory)) {
-                return new ClusterStarter(cluster, cluster.nodes, javaOptions).startNodes(timeout);
+            // A port is free between its check and the node's bind. Only a cluster without data can move to other
+            // ports.
+            boolean canChangePorts = shape.firstPort() == null
+                    && !ClusterConfiguration.existsIn(directory)
+                    && !Files.exists(directory.resolve(NodeProcess.NODES_DIRECTORY_NAME));
+            for (int attemptCount = 1; ; attemptCount++) {
+                shape.writeConfiguration(directory);
+                try (LoopbackCluster cluster = open(directory)) {
+                    ClusterStarter starter = new ClusterStarter(cluster, cluster.nodes, javaOptions);
+                    try {
+                        return starter.startNodes(timeout);
+                    } catch (CommandFailure failure) {
+                        if (!canChangePorts || !starter.hasPortConflict() || attemptCount == MAX_START_ATTEMPT_COUNT) {
+                            throw failure;
+                        }
+                        starter.killStartedNodes();
+                        deleteRecursively(directory.resolve(NodeProcess.NODES_DIRECTORY_NAME));
+                        Files.delete(new ConfigurationDirectory(directory).getConfigurationFile());
+                    }
+                }
             }
         }
     }
@@ -118,6 +138,17 @@ public final class LoopbackCluster implements AutoCloseable {
                             .formatted(directory, host));
         }
         return configuration;
+    }
+
+    /** Deletes {@code directory} with its contents, if it exists. */
+    static void deleteRecursively(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
     }
 
     private LoopbackStatus.Node getNodeStatus(int nodeIndex) {

@@ -23,6 +23,8 @@ import org.gngtree.server.config.NodeConfiguration;
  * {@code nodes/NAME/} (the data directory), {@code logs/NAME.log} and {@code pids/NAME.pid}.
  */
 final class NodeProcess {
+    static final String NODES_DIRECTORY_NAME = "nodes";
+
     /** The system property in which the launcher script passes its own path. */
     private static final String LAUNCHER_PROPERTY = "gngtree.launcher";
 
@@ -47,7 +49,7 @@ final class NodeProcess {
     }
 
     Path getDataDirectory() {
-        return clusterDirectory.resolve("nodes", node.name());
+        return clusterDirectory.resolve(NODES_DIRECTORY_NAME, node.name());
     }
 
     Path getLogFile() {

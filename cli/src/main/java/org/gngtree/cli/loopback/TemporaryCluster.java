@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.gngtree.server.config.ClusterConfiguration;
 
 /** A loopback cluster in a temporary directory. Closing it, or an interrupt of the JVM, removes processes and files. */
@@ -67,10 +65,6 @@ public final class TemporaryCluster implements Closeable {
                 cluster.stopNodes();
             }
         }
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
+        LoopbackCluster.deleteRecursively(directory);
     }
 }
