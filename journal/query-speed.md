@@ -13,7 +13,8 @@ took 15 to 20 ms against a target of about 6, and was bound by reading 53 MiB of
 All figures are measured unless marked, on a 32-vCPU AMD EPYC VM with AVX-512. **It was shared and overloaded** (load
 average 10 to 280), and identical runs differed by up to 2x. Counts are exact. Only the comparison with Faiss alternated
 three times; the before and after times below come from single runs of three passes, and show large effects only.
-[The benchmarks' README](../benchmarks/README.md#search-on-one-core) has the commands. Each run compared 25 answers with a scan.
+[The benchmarks' README](../benchmarks/README.md#search-on-one-core) has the commands. Runs compared 25 answers with a scan,
+except that the one in the `skewed` row of the second table hit its time limit before that check.
 
 ## Against Faiss IndexFlatL2
 
