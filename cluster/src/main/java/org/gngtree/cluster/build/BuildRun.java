@@ -1,7 +1,6 @@
 package org.gngtree.cluster.build;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +72,7 @@ final class BuildRun {
             workspace.getValues().publishPlan(tree, plan);
             if (inputChecksum == null) {
                 progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
-                List<String> pushTargets = isPushed() ? node.peers().listAvailableWorkers() : List.of();
+                List<String> pushTargets = isPushed() ? planBuilders(plan) : List.of();
                 inputChecksum = plan.getShardCount() == 0
                         ? 0L
                         : services.reduceTree.reduceAll(
@@ -105,6 +104,15 @@ final class BuildRun {
 
     private boolean isPushed() {
         return workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH;
+    }
+
+    /** Returns the worker to which the dispatcher will give each shard. */
+    private List<String> planBuilders(ShardPlan plan) {
+        List<Integer> indexes = IntStream.range(0, plan.getShardCount()).boxed().toList();
+        return indexes.stream()
+                .map(TaskDispatcher.assignTasks(
+                        indexes, plan::getRowCount, node.peers().listAvailableWorkers())::get)
+                .toList();
     }
 
     private Build getBuild() {
@@ -179,11 +187,10 @@ final class BuildRun {
     private void buildMissingShards(UpperTree tree, ShardPlan plan) {
         checkActive();
         finishedShards.awaitRestorations();
-        // Each worker starts with its largest shards, which keeps the tail of the phase short.
+
         List<Integer> missingIndexes = IntStream.range(0, plan.getShardCount())
                 .filter(index -> !shards.containsKey(index))
                 .boxed()
-                .sorted(Comparator.comparingLong(plan::getRowCount).reversed())
                 .toList();
         if (missingIndexes.isEmpty()) {
             return;
@@ -199,7 +206,7 @@ final class BuildRun {
                     shards.put(index, result);
                     reportProgress.run();
                 });
-        dispatcher.runTasks(missingIndexes, () -> {
+        dispatcher.runTasks(missingIndexes, plan::getRowCount, () -> {
             checkActive();
             finishedShards.replaceSilentReplicas();
         });

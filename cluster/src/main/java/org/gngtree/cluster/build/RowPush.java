@@ -31,7 +31,7 @@ final class RowPush {
         });
     }
 
-    /** Sends the segments of a partition to {@code builders}, where shard i belongs to builder i modulo their count, and returns its row checksum. */
+    /** Sends the segments of a partition to {@code builders}, which lists the builder of each shard, and returns its row checksum. */
     static long pushPartition(
             NodeContext node,
             Workspace workspace,
@@ -48,7 +48,7 @@ final class RowPush {
                     byte[] bytes = new byte[segment.remaining()];
                     segment.get(bytes);
                     segmentsByBuilder
-                            .computeIfAbsent(builders.get(shardIndex % builders.size()), key -> new TreeMap<>())
+                            .computeIfAbsent(builders.get(shardIndex), key -> new TreeMap<>())
                             .put(shardIndex, bytes);
                 });
                 return true;

@@ -7,14 +7,19 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Member;
@@ -25,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs idempotent tasks that any worker can execute, with retries and speculation.
  *
- * <p>Task {@code i} is queued on available worker {@code i} modulo their count, in the given order, so a repeated dispatch finds the results that
+ * <p>Tasks are queued from the heaviest down, each on the worker with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
  * the workers remember. The tasks of an unavailable worker go to the others. Once nothing is queued, a straggling task
  * gets a duplicate, and the first result wins.
  *
@@ -35,6 +40,9 @@ public final class TaskDispatcher<R> {
     private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofMinutes(3));
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration WORKER_BACKOFF = Duration.ofSeconds(2);
+    /** A worker steals only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
+    private static final double MAX_WEIGHT_RATIO = 1.12;
+
     private static final int MAX_FAILURE_COUNT = 5;
     private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
 
@@ -48,6 +56,7 @@ public final class TaskDispatcher<R> {
     private final Set<Task> runningTasks = new LinkedHashSet<>();
     private final List<Long> finishedNanos = new ArrayList<>();
     private List<String> availableWorkers = List.of();
+    private long maxWorkerWeight;
     private int queuedCount;
     private int unfinishedCount;
 
@@ -70,17 +79,43 @@ public final class TaskDispatcher<R> {
         this.mailbox = new Mailbox(node.scheduler());
     }
 
-    /** Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws. */
+    /** Returns the initial worker of each task, heaviest task first. */
+    public static Map<Integer, String> assignTasks(
+            List<Integer> taskIndexes, IntToLongFunction weights, List<String> workerNames) {
+        if (workerNames.isEmpty()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+        }
+        long[] totals = new long[workerNames.size()];
+        Queue<Integer> lightest = new PriorityQueue<>(
+                Comparator.<Integer>comparingLong(worker -> totals[worker]).thenComparingInt(worker -> worker));
+        IntStream.range(0, totals.length).forEach(lightest::add);
+        Map<Integer, String> assignment = new LinkedHashMap<>();
+        taskIndexes.stream()
+                .sorted(Comparator.comparingLong(weights::applyAsLong).reversed())
+                .forEachOrdered(index -> {
+                    int worker = lightest.remove();
+                    totals[worker] += weights.applyAsLong(index);
+                    lightest.add(worker);
+                    assignment.put(index, workerNames.get(worker));
+                });
+        return assignment;
+    }
+
+    /** Runs tasks of equal weight. */
     public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
+        runTasks(taskIndexes, index -> 1, checkActive);
+    }
+
+    /** Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws. */
+    public void runTasks(List<Integer> taskIndexes, IntToLongFunction weights, Runnable checkActive) {
         if (taskIndexes.isEmpty()) {
             return;
         }
         refreshWorkers();
-        for (int index : taskIndexes) {
-            getWorker(availableWorkers.get(index % availableWorkers.size()))
-                    .queue
-                    .add(new Task(index));
-        }
+        assignTasks(taskIndexes, weights, availableWorkers)
+                .forEach((index, name) -> getWorker(name).queue.add(new Task(index, weights.applyAsLong(index))));
+        long totalWeight = taskIndexes.stream().mapToLong(weights::applyAsLong).sum();
+        maxWorkerWeight = (long) Math.ceil(MAX_WEIGHT_RATIO * totalWeight / availableWorkers.size());
         queuedCount = taskIndexes.size();
         unfinishedCount = taskIndexes.size();
         fillAllSlots();
@@ -130,14 +165,17 @@ public final class TaskDispatcher<R> {
         }
         Task task = worker.queue.isEmpty() ? pollOrphan(worker) : worker.queue.poll();
         if (task == null && allowsStealing) {
-            task = Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size()))
-                    .queue
-                    .pollLast();
+            Deque<Task> longest =
+                    Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size())).queue;
+            task = !longest.isEmpty() && worker.startedWeight + longest.getLast().weight <= maxWorkerWeight
+                    ? longest.removeLast()
+                    : null;
         }
         if (task == null) {
             return false;
         }
         queuedCount--;
+        worker.startedWeight += task.weight;
         startAttempt(worker, task);
         return true;
     }
@@ -171,7 +209,7 @@ public final class TaskDispatcher<R> {
                         .ifPresent(worker -> startAttempt(worker, task));
                 // The worker of a straggler would delay its queued tasks as well.
                 task.triedWorkers.forEach(name -> {
-                    if (!allowsStealing && getWorker(name).runningCount >= getWorker(name).slotCount) {
+                    if (getWorker(name).runningCount >= getWorker(name).slotCount) {
                         orphanQueue(getWorker(name));
                     }
                 });
@@ -216,12 +254,14 @@ public final class TaskDispatcher<R> {
 
     private static final class Task {
         private final int index;
+        private final long weight;
         private final Set<String> triedWorkers = new TreeSet<>();
         private long startNanoTime;
         private int runningCount;
         private int failureCount;
 
-        Task(int index) {
+        Task(int index, long weight) {
+            this.weight = weight;
             this.index = index;
         }
     }
@@ -230,6 +270,7 @@ public final class TaskDispatcher<R> {
         private final String name;
         private final int slotCount;
         private final Deque<Task> queue = new ArrayDeque<>();
+        private long startedWeight;
         private boolean isAvailable;
         private int runningCount;
         private @Nullable Long failureNanoTime;
