@@ -42,6 +42,10 @@ final class RowExchange {
     private static final RpcMethod<Boolean, Boolean> CONNECT = RpcMethod.define(
             "build.connect", RpcMethod.Purpose.SHUFFLE, Duration.ofSeconds(10), Boolean.class, Boolean.class);
     private static final int CONNECT_CONCURRENCY = 16;
+    /** A pull keeps about this many transfers in flight, in at least as many and at most {@link #MAX_CALL_COUNT} calls. */
+    private static final int TRANSFERS_IN_FLIGHT = 6;
+
+    private static final int MAX_CALL_COUNT = 128;
 
     private final NodeContext node;
 
@@ -139,8 +143,18 @@ final class RowExchange {
                     }
                     return replies;
                 });
-        scatter.reportStragglersTo(node.catalogClient()::reportStraggler)
+        scatter.limitConcurrency(method.equals(PULL_SAMPLE) ? MAX_CALL_COUNT : chooseShardCallCount(workspace))
+                .reportStragglersTo(node.catalogClient()::reportStraggler)
                 .streamReplies(request.partitions(), replies -> replies.forEach(sink));
+    }
+
+    private int chooseShardCallCount(Workspace workspace) {
+        long replyBytes = Math.ceilDiv(
+                workspace.getShardBytes(), node.getCatalog().members().size());
+        return Math.clamp(
+                (long) TRANSFERS_IN_FLIGHT * node.settings().transferBytes() / replyBytes,
+                TRANSFERS_IN_FLIGHT,
+                MAX_CALL_COUNT);
     }
 
     /** The relay of a partition shares a grid row with its source and a column with this worker, the last resort. */

@@ -24,6 +24,7 @@ final class Workspace {
     private final BlobStore store;
     private final TreeParameters parameters;
     private final int dimension;
+    private final long shardBytes;
     private final List<Partition> partitions;
     private final SharedValues values;
     private final Map<Integer, PartitionState> partitionStates = new ConcurrentHashMap<>();
@@ -41,6 +42,7 @@ final class Workspace {
         this.store = store;
         this.parameters = new TreeParameters(specification.seed(), specification.leafSize());
         this.dimension = catalog.requireDataset(specification.dataset()).dimension();
+        this.shardBytes = catalog.requireBuild(buildId).subtreeRowLimit() * dimension * Float.BYTES;
         this.partitions = Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount());
         this.values = new SharedValues(node);
         this.plan = specification.plan();
@@ -62,6 +64,11 @@ final class Workspace {
 
     int getDimension() {
         return dimension;
+    }
+
+    /** Returns the target size of the rows of a shard. */
+    long getShardBytes() {
+        return shardBytes;
     }
 
     SharedValues getValues() {

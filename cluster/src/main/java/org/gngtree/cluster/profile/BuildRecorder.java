@@ -72,6 +72,9 @@ public final class BuildRecorder {
 
     /** Returns the usage of this node in each of {@code phases}, which are relative to the present. */
     public Map<String, BuildProfile.Usage> measurePhases(long buildId, List<Interval> phases) {
+        if (node.getCatalog().isOwnerActive(buildId)) {
+            takeSample(buildId);
+        }
         List<UsageSample> samples = listSamples(buildId);
         Map<String, BuildProfile.Usage> usages = new LinkedHashMap<>();
         long nanoTime = node.scheduler().getNanoTime();

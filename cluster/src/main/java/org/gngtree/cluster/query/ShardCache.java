@@ -4,16 +4,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -21,16 +22,24 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.shard.Shard;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open shards of this worker.
  *
  * <p>The shards of the latest versions and of the running build are opened in advance, so that a new version is ready
- * before it takes traffic. Projected codes always stay in memory. The full codes, which are four times as large
- * at 64 dimensions, do so up to a budget; beyond it a shard reads them from disk.
+ * before it takes traffic. An open shard holds its tree and projected codes. Its full codes, which are three times as large, stay in
+ * memory only while the cache is below a limit that leaves room for the next version. Beyond the budget, the least
+ * recently used shards are closed, and reopened on demand.
  */
 public final class ShardCache {
-    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+    /** The share of the budget up to which the shards of a latest version keep their full codes. */
+    private static final double SERVING_CODE_SHARE = 0.8;
+    /** The same for all other shards. */
+    private static final double OTHER_CODE_SHARE = 0.5;
+    /** How far the shards that running searches hold may exceed the budget. */
+    private static final long MAX_EXCESS_BYTES = 128L << 20;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -42,7 +51,7 @@ public final class ShardCache {
     public ShardCache(NodeContext node, BlobStore store) {
         this.node = node;
         this.store = store;
-        this.budgetBytes = node.settings().memoryBytes() * 2 / 5;
+        this.budgetBytes = node.settings().memoryBytes() / 2;
     }
 
     /** Runs {@code search} on the named shards, which stay open until it returns. */
@@ -76,14 +85,10 @@ public final class ShardCache {
         if (!node.catalogClient().isSynchronized()) {
             return;
         }
-        Set<Long> servingBuildIds = catalog.datasets().values().stream()
-                .flatMap(dataset -> dataset.findLatestVersion().stream())
-                .map(Version::buildId)
-                .collect(Collectors.toSet());
+
         SortedSet<String> expectedNames = store.listIntactNames();
-        expectedNames.removeIf(name -> !BlobNames.isShard(name)
-                || !(servingBuildIds.contains(BlobNames.getOwnerId(name))
-                        || catalog.isOwnerActive(BlobNames.getOwnerId(name))));
+        expectedNames.removeIf(name ->
+                !BlobNames.isShard(name) || !(isServing(name) || catalog.isOwnerActive(BlobNames.getOwnerId(name))));
         for (Entry entry : listEntries()) {
             boolean isObsolete =
                     !expectedNames.contains(entry.name) && node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
@@ -92,12 +97,30 @@ public final class ShardCache {
             }
         }
         for (Entry entry : listEntries()) {
-            if (!entry.isResident && expectedNames.contains(entry.name) && hasSpaceFor(entry.codeBytes)) {
-                evictEntry(entry);
-                loadShard(entry.name);
+            if (!entry.isResident && expectedNames.contains(entry.name) && fitsCodes(entry.name, entry.codeBytes)) {
+                // Queries keep using the open shard until its replacement is ready.
+                Tasks.tryAction(
+                        "Loading the codes of " + entry.name,
+                        () -> openShard(entry.name, Scheduler.WorkClass.BACKGROUND, entry));
             }
         }
-        expectedNames.forEach(this::loadShard);
+        for (String name : expectedNames) {
+            if (getResidentBytes() < budgetBytes * (1 + SERVING_CODE_SHARE) / 2 && findEntry(name) == null) {
+                loadShard(name);
+            }
+        }
+    }
+
+    private boolean isServing(String name) {
+        long buildId = BlobNames.getOwnerId(name);
+        return node.getCatalog().datasets().values().stream()
+                .flatMap(dataset -> dataset.findLatestVersion().stream())
+                .anyMatch(version -> version.buildId() == buildId);
+    }
+
+    private boolean fitsCodes(String name, long codeBytes) {
+        return getResidentBytes() + codeBytes
+                <= budgetBytes * (isServing(name) ? SERVING_CODE_SHARE : OTHER_CODE_SHARE);
     }
 
     private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {
@@ -108,6 +131,7 @@ public final class ShardCache {
                 entry = entries.get(name);
                 if (entry != null && entry.generation == generation) {
                     entry.referenceCount++;
+                    entry.hasBeenUsed = true;
                     entry.lastUseNanoTime = node.scheduler().getNanoTime();
                     return entry;
                 }
@@ -116,26 +140,67 @@ public final class ShardCache {
                 // An open shard keeps reading a damaged file after a repair has replaced it.
                 evictEntry(entry);
             }
-            openings.computeShared(
-                    name,
-                    () -> containsEntry(name)
-                            || store.openBlob(name, workClass, source -> openEntry(name, generation, source)));
+            openShard(name, workClass, null);
         }
     }
 
-    private boolean openEntry(String name, long generation, ByteSource source) throws IOException {
-        // A row takes 4 bytes per dimension in the file and half a byte per dimension in the codes.
-        long codeBytes = source.getSize() / 9;
-        boolean isResident = reserveSpace(codeBytes);
-        try {
-            Entry entry = new Entry(name, generation, Shard.open(source, name, isResident), isResident, codeBytes);
+    /** Opens shard {@code name}, unless its entry is no longer {@code replaced}. */
+    private void openShard(String name, Scheduler.WorkClass workClass, @Nullable Entry replaced) {
+        openings.computeShared(name, () -> {
+            if (!Objects.equals(findEntry(name), replaced)) {
+                return false;
+            }
+            evictLeastRecentlyUsed();
+            long generation = store.getGeneration(name);
+            Entry entry = store.openBlob(name, workClass, source -> openEntry(name, generation, source));
+            Entry previous;
             synchronized (this) {
-                entries.put(name, entry);
+                previous = entries.put(name, entry);
+            }
+            if (previous != null) {
+                synchronized (this) {
+                    entry.hasBeenUsed = true;
+                }
+                releaseEntry(previous);
             }
             return true;
-        } catch (IOException | RuntimeException error) {
-            releaseSpace(isResident ? codeBytes : 0);
-            throw error;
+        });
+    }
+
+    private void evictLeastRecentlyUsed() {
+        for (Entry entry; (entry = findEvictableEntry()) != null; ) {
+            evictEntry(entry);
+        }
+        if (getResidentBytes() > budgetBytes + MAX_EXCESS_BYTES) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the shards in use on " + node.getName() + " exceed its cache of " + budgetBytes + " bytes");
+        }
+    }
+
+    private synchronized @Nullable Entry findEvictableEntry() {
+        return residentBytes <= budgetBytes
+                ? null
+                : entries.values().stream()
+                        .filter(entry -> entry.referenceCount == 1 && entry.hasBeenUsed)
+                        .min(Comparator.comparingLong(entry -> entry.lastUseNanoTime))
+                        .orElse(null);
+    }
+
+    private Entry openEntry(String name, long generation, ByteSource source) throws IOException {
+        // The full codes take at most a sixth of a file. They are counted while they load.
+        long codeBytes = source.getSize() / 6;
+        boolean isResident;
+        synchronized (this) {
+            isResident = fitsCodes(name, codeBytes);
+            residentBytes += isResident ? codeBytes : 0;
+        }
+        try {
+            Shard shard = Shard.open(source, name, isResident);
+            addResidentBytes(shard.getMemoryBytes());
+            return new Entry(name, generation, shard, isResident, codeBytes);
+        } finally {
+            addResidentBytes(isResident ? -codeBytes : 0);
         }
     }
 
@@ -155,7 +220,7 @@ public final class ShardCache {
                 return;
             }
         }
-        releaseSpace(entry.isResident ? entry.codeBytes : 0);
+        addResidentBytes(-entry.shard.getMemoryBytes());
         Tasks.tryAction(
                 "Closing " + entry.name,
                 () -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
@@ -164,26 +229,20 @@ public final class ShardCache {
                 }));
     }
 
-    private synchronized boolean containsEntry(String name) {
-        return entries.containsKey(name);
+    private synchronized @Nullable Entry findEntry(String name) {
+        return entries.get(name);
     }
 
     private synchronized List<Entry> listEntries() {
         return List.copyOf(entries.values());
     }
 
-    private synchronized boolean hasSpaceFor(long byteCount) {
-        return residentBytes + byteCount <= budgetBytes;
+    private synchronized long getResidentBytes() {
+        return residentBytes;
     }
 
-    private synchronized boolean reserveSpace(long byteCount) {
-        boolean fits = hasSpaceFor(byteCount);
-        residentBytes += fits ? byteCount : 0;
-        return fits;
-    }
-
-    private synchronized void releaseSpace(long byteCount) {
-        residentBytes -= byteCount;
+    private synchronized void addResidentBytes(long byteCount) {
+        residentBytes += byteCount;
     }
 
     private static final class Entry {
@@ -194,6 +253,9 @@ public final class ShardCache {
         private final long codeBytes;
         /** Counts the cache's own reference and the running searches. Guarded by the cache. */
         private int referenceCount = 1;
+
+        /** Protects a new entry from eviction until the search that opened it has acquired it. Guarded by the cache. */
+        private boolean hasBeenUsed;
 
         private volatile long lastUseNanoTime;
 

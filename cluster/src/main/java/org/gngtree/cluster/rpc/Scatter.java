@@ -2,6 +2,7 @@ package org.gngtree.cluster.rpc;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Scatter<I, R> {
     private final Function<I, List<String>> replicaFunction;
     private final BiFunction<String, List<I>, R> call;
     private Consumer<String> stragglerListener = node -> {};
+    private int maxGroupCount = Integer.MAX_VALUE;
 
     /**
      * Creates a scatter.
@@ -57,6 +59,15 @@ public final class Scatter<I, R> {
     /** Reports each node whose call is still running when its substitutes have finished. Returns this scatter. */
     public Scatter<I, R> reportStragglersTo(Consumer<String> listener) {
         stragglerListener = listener;
+        return this;
+    }
+
+    /**
+     * Keeps at most {@code count} groups in flight, hedged ones aside, which bounds the replies in memory at both ends. The groups
+     * start at a random node, so that concurrent scatters do not converge on one. Returns this scatter.
+     */
+    public Scatter<I, R> limitConcurrency(int count) {
+        maxGroupCount = count;
         return this;
     }
 
@@ -101,7 +112,8 @@ public final class Scatter<I, R> {
         private final List<I> items;
         private final Set<String> excludedNodes;
         private final @Nullable Group parent;
-        private final long startNanoTime = scheduler.getNanoTime();
+        private long startNanoTime;
+        private boolean holdsSlot;
         private final List<R> substituteReplies = new ArrayList<>();
         private int pendingSubstituteCount;
         private boolean isSubstituted;
@@ -126,6 +138,7 @@ public final class Scatter<I, R> {
         private final Consumer<R> sink;
         private final List<Group> groups = new ArrayList<>();
         private final List<Long> finishedNanos = new ArrayList<>();
+        private final List<Group> waitingGroups = new ArrayList<>();
         private int topGroupCount;
         private int coveredCount;
 
@@ -140,6 +153,12 @@ public final class Scatter<I, R> {
             topGroupCount = startGroups(items, Set.of(), null);
             if (topGroupCount == 0) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "a required file has no replica on any worker");
+            }
+            if (topGroupCount > maxGroupCount) {
+                Collections.rotate(waitingGroups, (int) scheduler.getRandomLong());
+            }
+            for (int slot = 0; slot < Math.min(topGroupCount, maxGroupCount); slot++) {
+                startWaitingGroup();
             }
             mailbox.runUntil(() -> coveredCount == topGroupCount, hedgePolicy.getCheckInterval(), this::hedgeGroups);
         }
@@ -158,11 +177,27 @@ public final class Scatter<I, R> {
                         .computeIfAbsent(node.get(), key -> new ArrayList<>())
                         .add(item);
             }
-            itemsByNode.forEach((node, nodeItems) -> startGroup(new Group(node, nodeItems, excludedNodes, parent)));
+            Consumer<Group> starter = parent == null ? waitingGroups::add : this::startGroup;
+            itemsByNode.forEach((node, nodeItems) -> starter.accept(new Group(node, nodeItems, excludedNodes, parent)));
             return itemsByNode.size();
         }
 
+        private void startWaitingGroup() {
+            if (!waitingGroups.isEmpty()) {
+                waitingGroups.getLast().holdsSlot = true;
+                startGroup(waitingGroups.removeLast());
+            }
+        }
+
+        private void releaseSlot(Group group) {
+            if (group.holdsSlot) {
+                group.holdsSlot = false;
+                startWaitingGroup();
+            }
+        }
+
         private void startGroup(Group group) {
+            group.startNanoTime = scheduler.getNanoTime();
             groups.add(group);
             mailbox.startCall(
                     () -> call.apply(group.node, group.items),
@@ -181,6 +216,7 @@ public final class Scatter<I, R> {
             Group parent = group.parent;
             if (parent == null) {
                 coveredCount++;
+                releaseSlot(group);
                 replies.forEach(sink);
             } else {
                 parent.substituteReplies.addAll(replies);
@@ -224,6 +260,7 @@ public final class Scatter<I, R> {
             group.isSubstituted = true;
             group.pendingSubstituteCount = startGroups(group.items, excludedNodes, group);
             group.hasFailedSubstitute = group.pendingSubstituteCount == 0;
+            releaseSlot(group);
         }
 
         private void propagateFailure(Group group) {
@@ -239,8 +276,8 @@ public final class Scatter<I, R> {
         }
 
         private void hedgeGroups() {
-            long latestStartNanoTime =
-                    scheduler.getNanoTime() - hedgePolicy.getDelayNanos(finishedNanos, topGroupCount);
+            long latestStartNanoTime = scheduler.getNanoTime()
+                    - hedgePolicy.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
             groups.removeIf(group -> group.isSubstituted || !group.isNeeded());
             for (Group group : List.copyOf(groups)) {
                 if (group.startNanoTime - latestStartNanoTime < 0) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -69,6 +70,22 @@ class ScatterTest {
     }
 
     @Test
+    void keepsTheCallsInFlightWithinTheLimit() {
+        AtomicInteger callCount = new AtomicInteger();
+        AtomicInteger maxCallCount = new AtomicInteger();
+        Scatter<Integer, Integer> scatter =
+                new Scatter<>(scheduler, HedgePolicy.BUILD, item -> List.of("node-" + item), (node, items) -> {
+                    maxCallCount.accumulateAndGet(callCount.incrementAndGet(), Math::max);
+                    new Tasks(scheduler).sleep(Duration.ofMillis(5));
+                    callCount.decrementAndGet();
+                    return items.getFirst();
+                });
+
+        assertThat(scatter.limitConcurrency(4).collectReplies(ITEMS)).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(maxCallCount.get()).isLessThanOrEqualTo(4);
+    }
+
+    @Test
     void failsWhenAllReplicasOfAnItemAreUnreachable() {
         assertThatThrownBy(() -> scatterItems((node, items) -> {
                     if (node <= 2) {
@@ -103,7 +120,7 @@ class ScatterTest {
                     behaviour.accept(Integer.parseInt(node), items);
                     return items;
                 });
-        return scatter.collectReplies(ITEMS).stream()
+        return scatter.limitConcurrency(3).collectReplies(ITEMS).stream()
                 .flatMap(List::stream)
                 .sorted()
                 .toList();
