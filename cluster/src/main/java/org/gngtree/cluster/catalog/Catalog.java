@@ -17,6 +17,7 @@ import org.pcollections.TreePMap;
  * @param lastId the highest id given to an import or a build; ids are never reused
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key
+ * @param deletedVersionNumbers the last version number of each deleted dataset, from which a namesake continues
  */
 public record Catalog(
         long revision,
@@ -27,12 +28,14 @@ public record Catalog(
         SortedMap<Long, Import> imports,
         SortedMap<Long, Build> builds,
         SortedMap<String, Blob> blobs,
-        SortedMap<String, IdempotentResult> idempotentResults) {
+        SortedMap<String, IdempotentResult> idempotentResults,
+        SortedMap<String, Long> deletedVersionNumbers) {
 
     public static final Catalog EMPTY = new Catalog(
             0,
             0,
             0,
+            TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
@@ -48,6 +51,7 @@ public record Catalog(
         builds = TreePMap.fromSortedMap(builds);
         blobs = TreePMap.fromSortedMap(blobs);
         idempotentResults = TreePMap.fromSortedMap(idempotentResults);
+        deletedVersionNumbers = TreePMap.fromSortedMap(deletedVersionNumbers);
     }
 
     public Dataset requireDataset(String name) {

@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.pcollections.TreePMap;
 
 /** Accumulates the changes of one command. They take effect only if the command does not throw. */
@@ -19,16 +20,19 @@ public final class CatalogEditor {
     private TreePMap<Long, Build> builds;
     private TreePMap<String, Blob> blobs;
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
+    private TreePMap<String, Long> deletedVersionNumbers;
 
-    CatalogEditor(Catalog base) {
+    CatalogEditor(Catalog base, long term) {
         this.base = base;
-        lastId = base.lastId();
+        // Commands that a forced recovery has lost may have used further ids, whose files still exist.
+        lastId = Math.max(base.lastId(), term - term % ReplicatedLog.TERMS_PER_EPOCH);
         members = TreePMap.fromSortedMap(base.members());
         datasets = TreePMap.fromSortedMap(base.datasets());
         imports = TreePMap.fromSortedMap(base.imports());
         builds = TreePMap.fromSortedMap(base.builds());
         blobs = TreePMap.fromSortedMap(base.blobs());
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
+        deletedVersionNumbers = TreePMap.fromSortedMap(base.deletedVersionNumbers());
     }
 
     /** Returns the catalog as it was before the command. */
@@ -38,7 +42,16 @@ public final class CatalogEditor {
 
     Catalog toCatalog(long historyHash) {
         return new Catalog(
-                base.revision() + 1, historyHash, lastId, members, datasets, imports, builds, blobs, idempotentResults);
+                base.revision() + 1,
+                historyHash,
+                lastId,
+                members,
+                datasets,
+                imports,
+                builds,
+                blobs,
+                idempotentResults,
+                deletedVersionNumbers);
     }
 
     /** Returns a lower bound of the ids of future builds that exceeds the ids of all present ones. */
@@ -122,6 +135,7 @@ public final class CatalogEditor {
 
     void removeDataset(Dataset dataset) {
         datasets = datasets.minus(dataset.name());
+        deletedVersionNumbers = deletedVersionNumbers.plus(dataset.name(), dataset.lastVersionNumber());
         dataset.input().files().forEach(this::removeFileBlobs);
         dataset.versions().forEach(this::removeVersionBlobs);
     }

@@ -23,8 +23,15 @@ public record Dataset(
 
     public static final int DEFAULT_RETAINED_VERSION_COUNT = 2;
 
-    static Dataset createEmpty(String name, int dimension) {
-        return new Dataset(name, dimension, DatasetInput.EMPTY, DEFAULT_RETAINED_VERSION_COUNT, 0, List.of(), null);
+    static Dataset createEmpty(String name, int dimension, long lastVersionNumber) {
+        return new Dataset(
+                name,
+                dimension,
+                DatasetInput.EMPTY,
+                DEFAULT_RETAINED_VERSION_COUNT,
+                lastVersionNumber,
+                List.of(),
+                null);
     }
 
     public Optional<Version> findLatestVersion() {

@@ -23,13 +23,13 @@ public record LogEntry(long fencingTerm, Command command) {
         checksum.update(bytes);
         long historyHash = catalog.historyHash() * 0x9E3779B97F4A7C15L + checksum.getValue();
         try {
-            CatalogEditor editor = new CatalogEditor(catalog);
+            CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
             long value = command.applyTo(editor);
             return new Transition(
                     editor.toCatalog(historyHash), new CommandResult(catalog.revision() + 1, value, null, ""));
         } catch (ApiException error) {
             return new Transition(
-                    new CatalogEditor(catalog).toCatalog(historyHash),
+                    new CatalogEditor(catalog, fencingTerm).toCatalog(historyHash),
                     new CommandResult(catalog.revision() + 1, 0, error.getCode(), String.valueOf(error.getMessage())));
         }
     }

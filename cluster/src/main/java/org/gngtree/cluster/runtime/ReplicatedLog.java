@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One coordinator's member of the consensus group. No method blocks; failures complete the future exceptionally. */
 public interface ReplicatedLog {
+    /** A forced recovery, which may lose committed commands, moves the term past the next multiple of this number. */
+    long TERMS_PER_EPOCH = 1_000_000_000;
+
     /** Starts the member in the background. It applies entries and votes only once that is safe. */
     void startMember(StateMachine stateMachine, Peers peers);
 

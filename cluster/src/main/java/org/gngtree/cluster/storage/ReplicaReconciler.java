@@ -114,9 +114,10 @@ public final class ReplicaReconciler {
     private static boolean wasNeverPublished(Catalog catalog, String name) {
         long ownerId = BlobNames.getOwnerId(name);
         Build build = catalog.builds().get(ownerId);
+        Import ownerImport = catalog.imports().get(ownerId);
         return build != null
                 ? build.version() == null
-                : catalog.requireImport(ownerId).state() == Import.State.ABORTED;
+                : ownerImport != null && ownerImport.state() == Import.State.ABORTED;
     }
 
     @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity, and equals would visit every blob.

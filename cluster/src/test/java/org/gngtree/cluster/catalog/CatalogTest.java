@@ -10,6 +10,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +115,31 @@ class CatalogTest {
         assertThat(byEntries.applyTo(getCatalog(), replica)).isEqualTo(getCatalog());
         assertThat(bySnapshot.snapshot()).isNotNull();
         assertThat(bySnapshot.applyTo(replica, replica)).isEqualTo(getCatalog());
+    }
+
+    @Test
+    void continuesTheVersionNumbersOfADeletedNamesake() {
+        long firstId = submitBuild("a", 1);
+        publishVersion(firstId);
+        applyCommand(new BuildCommands.FinishBuild(firstId, BuildState.COMMITTED, NO_OUTCOME));
+        applyCommand(new DatasetCommands.DeleteDataset("k", "d"));
+        importChunks("second", 3);
+        publishVersion(submitBuild("b", 1));
+
+        assertThat(getCatalog().requireDataset("d").versions())
+                .extracting(Version::number)
+                .containsExactly(2L);
+    }
+
+    @Test
+    void skipsTheIdsThatAForcedRecoveryMayHaveLost() {
+        long term = ReplicatedLog.TERMS_PER_EPOCH + 1;
+        stateMachine.applyCommand(
+                term,
+                new LogEntry(term, new BuildCommands.SubmitBuild("k", "d", 1, 16, 0, ExecutionPlan.DEFAULT, 0))
+                        .toBytes());
+
+        assertThat(getCatalog().builds()).containsOnlyKeys(ReplicatedLog.TERMS_PER_EPOCH + 1);
     }
 
     private Catalog getCatalog() {
