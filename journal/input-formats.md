@@ -16,14 +16,20 @@ again. A lab has Parquet, HDF5 and text files, often in S3, and runs the same co
 | **A fingerprint of path, size, modification time and options per file, stored in the catalog** | Chosen. Its error is the recoverable one: a touched file is appended again, with a message, and can be removed |
 
 The idempotency key derives from the new files' fingerprints, so a repetition finds the open import and its stored
-chunks. Keys are permanent, so the key has a counter that passes over aborted imports and those of removed files. The
-client's check alone has a race: the commit of a killed command can arrive after the next command has listed the files.
-The commit therefore checks the fingerprints too. Ctrl-C does not abort the import, because that would discard exactly
-the chunks that a retry can use.
+chunks. Ctrl-C does not abort the import, because that would discard exactly the chunks that a retry can use.
 
-The cost: importing one file twice in two commands used to append it twice, and now needs `--append-again`.
+The first version skipped every file that the dataset held, unless `--append-again` was given. That broke the interface,
+in which `dataset import` "creates or appends". Fingerprints alone cannot tell a deliberate second import from the retry
+of a command that lost the reply to its commit. The command therefore acknowledges the commit after it has printed the
+result, and the catalog records that. Keys are permanent, so the key has a counter that passes over acknowledged and
+aborted imports, at one request each. Acknowledging before printing was rejected: a kill between the two would duplicate
+rows silently, whereas now the next command omits an append and says so.
 
-Check with 2.4M rows in a CSV, an `.fbin` and a JSON Lines file: SIGINT, then SIGKILL, then two complete runs. The runs
+Skipping remains as `--skip-imported`. The client's check alone has a race: the commit of a killed command can arrive
+after the next command has listed the files. With that option the commit therefore checks the fingerprints too.
+
+Check of the first version with 2.4M rows in a CSV, an `.fbin` and a JSON Lines file:
+SIGINT, then SIGKILL, then two complete runs. The runs
 resumed at 6 and at 10 of 24 chunks, and the last one skipped all files. A second dataset was read on the workers while
 one of three was killed and restarted. Both had 2.4M rows and the digest of `local build`.
 

@@ -31,6 +31,9 @@ public interface ClusterApi {
     /** {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends all chunks atomically, in index order. */
     DatasetStatus commitImport(long importId, int chunkCount);
 
+    /** {@code POST /v1/imports/{id}/acknowledge}: records that the client has reported the commit to its user. */
+    void acknowledgeImport(long importId);
+
     /** {@code DELETE /v1/imports/{id}}: discards an uncommitted import. */
     void abortImport(long importId);
 

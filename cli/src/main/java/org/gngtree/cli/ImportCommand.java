@@ -15,8 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        description = "Create a dataset or append to it: all files or none. Repeating the command resumes an"
-                + " interrupted import and skips the files that the dataset already holds.")
+        description = "Create a dataset or append to it: all files or none. Repeating an interrupted command"
+                + " finishes its import without duplicating rows.")
 @SuppressWarnings("NullAway.Init") // Picocli sets parameters and mixins.
 final class ImportCommand implements Callable<Integer> {
     private final Console console;
@@ -27,8 +27,8 @@ final class ImportCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES_DESCRIPTION)
     List<String> locations;
 
-    @Option(names = "--append-again", description = "Also append the files that the dataset already holds.")
-    boolean appendsAgain;
+    @Option(names = "--skip-imported", description = "Skip the files that the dataset already holds.")
+    boolean skipsImported;
 
     @Option(
             names = "--on-workers",
@@ -49,14 +49,20 @@ final class ImportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         FileImport.Settings settings = new FileImport.Settings(
-                dataset, input.getReadOptions(), input.getS3Access(), appendsAgain, readsOnWorkers);
-        Thread notice = new Thread(() -> console.printMessage(
-                "\ngngtree: interrupted; run the same command again to finish the import without duplicating rows"));
-        Runtime.getRuntime().addShutdownHook(notice);
+                dataset, input.getReadOptions(), input.getS3Access(), skipsImported, readsOnWorkers);
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(new FileImport(client, console, settings).importFiles(input.listFiles(locations)));
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(notice);
+            FileImport fileImport = new FileImport(client, console, settings);
+            Thread notice = new Thread(() -> console.printMessage(
+                    "\ngngtree: interrupted; run the same command again to finish the import without duplicating rows"));
+            Runtime.getRuntime().addShutdownHook(notice);
+            FileImport.Result result;
+            try {
+                result = fileImport.importFiles(input.listFiles(locations));
+                console.printResult(result.status());
+            } finally {
+                Runtime.getRuntime().removeShutdownHook(notice);
+            }
+            fileImport.acknowledgeResult(result);
         }
         return CommandLine.ExitCode.OK;
     }

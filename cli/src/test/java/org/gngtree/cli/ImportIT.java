@@ -10,6 +10,12 @@ import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.io.PrintWriter;
+import java.io.Writer;
+import org.gngtree.cli.console.Console;
+import org.gngtree.cli.ingest.FileImport;
+import org.gngtree.client.GngTreeClient;
+import picocli.CommandLine;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,22 +71,37 @@ class ImportIT {
     }
 
     @Test
-    void repeatedImportAppendsOnlyNewFiles() throws IOException {
+    void repeatedImportAppendsAgainUnlessImportedFilesAreSkipped() throws IOException {
         Path nightly = Files.createDirectory(directory.resolve("nightly"));
         Path first = generateFile(nightly.resolve("1.fbin"), 100);
         Files.copy(SAMPLES.resolve("empty.parquet"), nightly.resolve("0.parquet"));
 
         assertThat(importRows("nightly", nightly)).isEqualTo(100);
-        assertThat(importRows("nightly", nightly)).isEqualTo(100);
-        assertThat(runApiCommand("dataset", "import", "nightly", first).err()).contains("skipped 1 of 1 files");
+        assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(100);
+        assertThat(runApiCommand("dataset", "import", "nightly", first, "--skip-imported").err()).contains("skipped 1 of 1 files");
         generateFile(nightly.resolve("2.fbin"), 20);
-        assertThat(importRows("nightly", nightly)).isEqualTo(120);
-        assertThat(importRows("nightly", first, "--append-again")).isEqualTo(220);
-        assertThat(importRows("nightly", first, "--append-again")).isEqualTo(320);
+        assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(120);
+        assertThat(importRows("nightly", first)).isEqualTo(220);
+        assertThat(importRows("nightly", first)).isEqualTo(320);
         generateFile(first, 3);
-        assertThat(importRows("nightly", nightly)).isEqualTo(323);
+        assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(323);
         runApiCommand("dataset", "delete", "nightly").assertSuccess();
-        assertThat(importRows("nightly", nightly)).isEqualTo(23);
+        assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(23);
+    }
+
+    @Test
+    void importInterruptedAfterItsCommitIsCompletedOnce() throws IOException {
+        Path file = generateFile(directory.resolve("interrupted.fbin"), 100);
+        assertThat(importRows("interrupted", file)).isEqualTo(100);
+
+        commitWithoutAcknowledgement("interrupted", file);
+        assertThat(importRows("interrupted", file)).isEqualTo(200);
+        assertThat(importRows("interrupted", file)).isEqualTo(300);
+
+        commitWithoutAcknowledgement("interrupted", file);
+        runApiCommand("dataset", "delete", "interrupted").assertSuccess();
+        assertThat(importRows("interrupted", file)).isEqualTo(100);
+        assertThat(importRows("interrupted", file)).isEqualTo(200);
     }
 
     /** The workers store the shared file and refuse the other one, which leaves an open import with some chunks. */
@@ -149,6 +170,17 @@ class ImportIT {
                 assertThat(Files.readString(log))
                         .doesNotContain(SeaweedServer.SECRET_ACCESS_KEY, SeaweedServer.ACCESS_KEY_ID);
             }
+        }
+    }
+
+    /** Leaves the state of a command that was killed between its commit and the reply. */
+    private static void commitWithoutAcknowledgement(String dataset, Path file) throws IOException {
+        Console console = new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
+        ImportCommand command = new ImportCommand(console);
+        new CommandLine(command).parseArgs(dataset, file.toString(), "--endpoint", endpoints);
+        FileImport.Settings settings = new FileImport.Settings(dataset, command.input.getReadOptions(), null, false, false);
+        try (GngTreeClient client = command.connection.createClient()) {
+            new FileImport(client, console, settings).importFiles(command.input.listFiles(command.locations));
         }
     }
 

@@ -106,6 +106,11 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
+    public void acknowledgeImport(long importId) {
+        caller.executeCall(ApiCall.create("POST", "/v1/imports/" + importId + "/acknowledge"));
+    }
+
+    @Override
     public void abortImport(long importId) {
         caller.executeCall(ApiCall.create("DELETE", "/v1/imports/" + importId));
     }

@@ -101,7 +101,7 @@ class DatasetImportTest {
             controlRequests.add(request.line());
             return Reply.createSuccess(
                     request.line().endsWith("/imports")
-                            ? new ImportSession(9, CHUNK_ROW_COUNT, true, List.of())
+                            ? new ImportSession(9, CHUNK_ROW_COUNT, true, false, List.of())
                             : new DatasetStatus("prints", 2, 0, 2, List.of()));
         });
     }

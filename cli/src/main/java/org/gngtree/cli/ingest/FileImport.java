@@ -31,9 +31,9 @@ import org.gngtree.formats.storage.S3Access;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports files so that repeating the command never duplicates rows. A file whose fingerprint the dataset holds is
- * skipped. The idempotency key derives from the other files' fingerprints, so a repetition finds the open import and
- * sends only the chunks that it lacks.
+ * Imports files so that repeating an interrupted command never duplicates rows. The idempotency key derives from the
+ * files' fingerprints, so a repetition finds the earlier import. It resumes one that is open, reports one whose commit
+ * is unacknowledged, and appends again after an acknowledged one.
  */
 public final class FileImport {
     private static final int FINGERPRINT_BYTES = 16;
@@ -47,8 +47,11 @@ public final class FileImport {
             String dataset,
             ReadOptions readOptions,
             @Nullable S3Access s3Access,
-            boolean appendsAgain,
+            boolean skipsImported,
             boolean readsOnWorkers) {}
+
+    /** The dataset after the command, and the import to acknowledge, which is null if every file was skipped. */
+    public record Result(DatasetStatus status, @Nullable Long importId) {}
 
     public FileImport(GngTreeClient client, Console console, Settings settings) {
         this.client = client;
@@ -56,10 +59,10 @@ public final class FileImport {
         this.settings = settings;
     }
 
-    /** Appends all of {@code inputs} that the dataset lacks, or none. */
-    public DatasetStatus importFiles(List<InputFile> inputs) throws IOException {
+    /** Appends all of {@code inputs} that are not skipped, or none. */
+    public Result importFiles(List<InputFile> inputs) throws IOException {
         Optional<DatasetStatus> existing = findDataset();
-        List<ImportedFile> presentFiles = listPresentFiles(existing);
+        List<ImportedFile> presentFiles = settings.skipsImported() ? listPresentFiles(existing) : List.of();
         List<InputFile> newInputs = selectNewFiles(inputs, presentFiles);
         if (newInputs.size() > ImportRequest.MAX_FILE_COUNT) {
             throw new IllegalArgumentException(
@@ -71,7 +74,7 @@ public final class FileImport {
                 throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
             }
             reportRepetitions(inputs, newInputs, presentFiles);
-            return existing.orElseThrow();
+            return new Result(existing.orElseThrow(), null);
         }
         VectorFiles files = VectorFiles.concatenateFiles(newFiles);
         if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
@@ -85,12 +88,29 @@ public final class FileImport {
                                     settings.dataset(),
                                     existing.get().dimension()));
         }
-        DatasetStatus status = appendFiles(files);
+        Result result = appendFiles(files);
         reportRepetitions(inputs, newInputs, presentFiles);
-        return status;
+        return result;
     }
 
-    private DatasetStatus appendFiles(VectorFiles files) throws IOException {
+    /**
+     * Records that the user has seen {@code result}, so that the same command appends again. A failure is only a
+     * warning: the acknowledgement may have been applied, and then a retry of the command would duplicate the rows.
+     */
+    public void acknowledgeResult(Result result) {
+        Long importId = result.importId();
+        if (importId == null) {
+            return;
+        }
+        try {
+            client.acknowledgeImport(importId);
+        } catch (ApiException failure) {
+            console.printMessage("import " + importId + " is committed, but its acknowledgement failed, so the next"
+                    + " import of the same files may report this one instead of appending: " + failure.getMessage());
+        }
+    }
+
+    private Result appendFiles(VectorFiles files) throws IOException {
         List<InputFile> inputs =
                 files.getFiles().stream().map(VectorFile::input).toList();
         Map<String, String> fingerprints = new LinkedHashMap<>();
@@ -106,24 +126,27 @@ public final class FileImport {
                 files.getRowCount(),
                 settings.readOptions().labelColumn() != null,
                 fingerprints,
-                settings.appendsAgain());
-        String keyPrefix = hashText(fingerprints.values() + " " + settings.appendsAgain());
-        // A key stays bound to its import, so an aborted or since removed import of these files uses up one number.
+                !settings.skipsImported());
+        String keyPrefix = hashText(fingerprints.values() + " " + settings.skipsImported());
+        // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
             String key = keyPrefix + "-" + attempt;
             Supplier<ImportSession> readSession = () -> client.beginImport(settings.dataset(), request, key);
             ImportSession session = readSession.get();
             if (session.open()) {
-                return completeImport(
-                        session,
-                        new ChunkTransfer(
-                                client, console, session, files.getFiles(), List.copyOf(fingerprints.keySet())),
-                        readSession);
+                ChunkTransfer transfer = new ChunkTransfer(
+                        client, console, session, files.getFiles(), List.copyOf(fingerprints.keySet()));
+                return new Result(completeImport(session, transfer, readSession), session.id());
             }
-            // The commit of an interrupted command can arrive after this command has listed the dataset's files.
-            Optional<DatasetStatus> existing = findDataset();
-            if (selectNewFiles(inputs, listPresentFiles(existing)).isEmpty()) {
-                return existing.orElseThrow();
+            if (session.unacknowledged()) {
+                Optional<DatasetStatus> existing = findDataset();
+                if (selectNewFiles(inputs, listPresentFiles(existing)).isEmpty()) {
+                    console.printMessage("an interrupted command has already committed these files as import "
+                            + session.id() + "; nothing was appended");
+                    return new Result(existing.orElseThrow(), session.id());
+                }
+                // Its files were removed since. Left unacknowledged, it would later match the files appended now.
+                client.acknowledgeImport(session.id());
             }
         }
     }
@@ -157,7 +180,7 @@ public final class FileImport {
     }
 
     private List<ImportedFile> listPresentFiles(Optional<DatasetStatus> dataset) {
-        if (dataset.isEmpty() || settings.appendsAgain()) {
+        if (dataset.isEmpty()) {
             return List.of();
         }
         return client.listFiles(settings.dataset()).stream()
@@ -176,7 +199,7 @@ public final class FileImport {
     private void reportRepetitions(List<InputFile> inputs, List<InputFile> newInputs, List<ImportedFile> presentFiles) {
         if (newInputs.size() < inputs.size()) {
             console.printMessage(
-                    "skipped %d of %d files, which dataset %s already holds; --append-again appends them once more"
+                    "skipped %d of %d files, which dataset %s already holds"
                             .formatted(inputs.size() - newInputs.size(), inputs.size(), settings.dataset()));
         }
         Set<String> presentNames = presentFiles.stream().map(ImportedFile::name).collect(Collectors.toSet());

@@ -16,6 +16,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(DatasetCommands.BeginImport.class),
     @JsonSubTypes.Type(DatasetCommands.AddChunks.class),
     @JsonSubTypes.Type(DatasetCommands.CommitImport.class),
+    @JsonSubTypes.Type(DatasetCommands.AcknowledgeImport.class),
     @JsonSubTypes.Type(DatasetCommands.AbortImport.class),
     @JsonSubTypes.Type(DatasetCommands.DeleteDataset.class),
     @JsonSubTypes.Type(DatasetCommands.SetRetention.class),

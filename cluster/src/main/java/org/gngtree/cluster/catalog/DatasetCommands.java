@@ -117,7 +117,7 @@ public final class DatasetCommands {
         @Override
         public long applyTo(CatalogEditor editor) {
             Catalog catalog = editor.getBase();
-            if (catalog.requireImport(importId).state() == Import.State.COMMITTED) {
+            if (catalog.requireImport(importId).state().isCommitted()) {
                 return 0;
             }
             Import openImport = requireOpenImport(catalog, importId);
@@ -138,6 +138,19 @@ public final class DatasetCommands {
             dataset.input().checkDuplicates(openImport);
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED));
+            return 0;
+        }
+    }
+
+    /** Records that the client of a committed import has reported the commit to its user. */
+    public record AcknowledgeImport(long importId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Import committedImport = editor.getBase().requireImport(importId);
+            if (!committedImport.state().isCommitted()) {
+                throw new ApiException(ErrorCode.CONFLICT, "import " + importId + " is not committed");
+            }
+            editor.putImport(committedImport.closeAs(Import.State.ACKNOWLEDGED));
             return 0;
         }
     }

@@ -60,6 +60,13 @@ public record Import(
     public enum State {
         OPEN,
         COMMITTED,
-        ABORTED
+        /** Committed, and the client has reported that to its user. */
+        ACKNOWLEDGED,
+        ABORTED;
+
+        /** Returns whether the rows were appended. */
+        public boolean isCommitted() {
+            return this == COMMITTED || this == ACKNOWLEDGED;
+        }
     }
 }

@@ -65,6 +65,7 @@ public final class ImportService {
                 opened.id(),
                 opened.maxChunkRowCount(),
                 opened.state() == Import.State.OPEN,
+                opened.state() == Import.State.COMMITTED,
                 List.copyOf(opened.chunks().keySet()));
     }
 
@@ -162,7 +163,7 @@ public final class ImportService {
                 generateChunks(opened, rows, chunkCount);
             } catch (ApiException error) {
                 // A concurrent repetition of the request may have committed the import.
-                if (catalogClient.readLatest().requireImport(opened.id()).state() != Import.State.COMMITTED) {
+                if (!catalogClient.readLatest().requireImport(opened.id()).state().isCommitted()) {
                     throw error;
                 }
             }

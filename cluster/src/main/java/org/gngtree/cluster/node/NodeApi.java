@@ -113,6 +113,11 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
+    public void acknowledgeImport(long importId) {
+        catalogClient.submitCommand(new DatasetCommands.AcknowledgeImport(importId));
+    }
+
+    @Override
     public void abortImport(long importId) {
         catalogClient.submitCommand(new DatasetCommands.AbortImport(importId));
     }

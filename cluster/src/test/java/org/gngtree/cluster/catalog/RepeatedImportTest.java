@@ -36,6 +36,22 @@ class RepeatedImportTest {
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
     }
 
+    @Test
+    void acknowledgementNeedsCommitAndSurvivesDelayedDuplicates() {
+        long importId = storeFile(true);
+        Command acknowledgement = new DatasetCommands.AcknowledgeImport(importId);
+        assertThatThrownBy(() -> fixture.applyCommand(acknowledgement)).hasMessageContaining("is not committed");
+
+        for (int round = 0; round < 2; round++) {
+            commitImport(importId);
+            fixture.applyCommand(acknowledgement);
+        }
+        commitImport(importId);
+
+        assertThat(fixture.getCatalog().requireImport(importId).state()).isEqualTo(Import.State.ACKNOWLEDGED);
+        assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
+    }
+
     private long storeFile(boolean allowsDuplicates) {
         Import.SourceFiles files = new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", "f1")), allowsDuplicates);
         long importId =
