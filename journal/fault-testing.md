@@ -55,6 +55,16 @@ therefore sends one query for all rows itself.
 | A paused node died, twice, once seen with exit status 129 | Both times the shell that had started Maven in the background had just exited, and stopped processes got `SIGHUP`. A stopped `sleep` reproduces it. | None. Run the suite in the foreground. |
 | `ArchitectureTest` refused `server` using `formats`, `cli` using `QueryParser`, and `java.net.URI` in cluster logic | The rules were narrower than the design: both dependencies point downwards, and a URI opens no socket. | Exactly these three are allowed. |
 
+### Independent review of these corrections
+
+A model that wrote neither the system nor the tests reviewed the three corrections.
+
+| Correction | Verdict | Change |
+|---|---|---|
+| `verify` may list replicas during the run | Justified: no promise forbids a replica that is still being copied. The tree must still be valid, `IMMUTABLE_FILES` still compares shards and manifests, and the audit has a timeout. A replica that is lost without a fault and repaired before the audit now goes unnoticed. One gap: the checker ignored a last audit that ended in an error. | That audit is a `VALID_TREE` violation. |
+| The member list decides a removal | The right criterion, because the leader removes the Raft member before the catalog entry. Too lenient: it accepted any status, 500 included, and a node that had never been listed. | The node must be listed first, and each reply must be 204, 404, 409 or 503. |
+| Three ArchUnit allowances | Strict enough. The cycle rule is unchanged, and `URI.toURL` is of no use without the forbidden `URL`. The pattern for `QueryParser` also matched longer class names. | The pattern is anchored. |
+
 ## Not covered
 
 - A missing directory fsync, and torn sectors. The library also skips the real fsync, because only its trace matters.

@@ -63,6 +63,17 @@ A model that wrote neither the simulation nor the corrections read each one agai
 | Refusal (237) | No call hangs | **As strict.** TCP repeats a SYN whose reset is lost. A lasting partition still ends in the liveness timeout. |
 | Replica count (1219, 6871) | Three replicas, capped at the configured worker count | **As strict.** The expected count never falls below `min(3, configured workers)`, whatever drains. It shares `Member.acceptsData` with the system, so it cannot detect a defect in that method. |
 
+## Independent review of the checks for labels and file removal
+
+A model that did not write the change reviewed how the history check and `DataLossGuard` were extended.
+
+| Change | Verdict |
+|---|---|
+| Row counts are ordered by snapshot instead of by size | Needed, because a removal lowers the count. It was weaker in one case: the initial empty snapshot made 0 rows valid, so a dataset that became visible before its first commit passed. 0 is refused again. |
+| A row count identifies a snapshot | Sound only if no count repeats, which `Importer.uploadFiles` did not ensure. `InputHistory` now refuses a repeated count. |
+| Digests and answers use the snapshot's ids | As strict as before, and labels and the file list are compared in addition. |
+| `DataLossGuard` keeps one replica of each label file | Matches the promise: labels are input and cannot be recomputed. The protection of other files is unchanged, and a scripted scenario destroys all replicas of a label file. |
+
 ## Planted bugs
 
 `PlantedBugTest` wraps interfaces, so that it survives refactoring and needs no switch in production code. First failing

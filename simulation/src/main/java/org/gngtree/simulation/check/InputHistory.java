@@ -96,7 +96,7 @@ public final class InputHistory {
     /** Checks that {@code rowCount} results from whole changes, including the one that gave {@code acknowledgedRowCount}. */
     void checkRowCount(long rowCount, long acknowledgedRowCount) {
         trace.require(
-                rowCounts.indexOf(rowCount) >= rowCounts.indexOf(acknowledgedRowCount),
+                rowCount > 0 && rowCounts.indexOf(rowCount) >= rowCounts.indexOf(acknowledgedRowCount),
                 "import-accounting",
                 () -> datasetName + " has " + rowCount + " rows; acknowledged " + acknowledgedRowCount + ", valid "
                         + rowCounts);
@@ -122,7 +122,11 @@ public final class InputHistory {
     }
 
     private void addSnapshot(List<ImportedFile> files) {
+        long rowCount = files.stream().mapToLong(ImportedFile::rowCount).sum();
+        if (rowCounts.contains(rowCount)) {
+            throw new IllegalStateException(datasetName + " already has a snapshot with rowCount " + rowCount);
+        }
         snapshots.add(files);
-        rowCounts.add(files.stream().mapToLong(ImportedFile::rowCount).sum());
+        rowCounts.add(rowCount);
     }
 }

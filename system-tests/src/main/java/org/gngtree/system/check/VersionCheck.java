@@ -71,6 +71,10 @@ final class VersionCheck {
                 .forEach(operation -> lastAudits.put(operation.request().target(), operation));
         for (Operation operation : history.findOperations(OperationType.VERIFY)) {
             if (!operation.hasSucceeded()) {
+                if (lastAudits.containsValue(operation)) {
+                    report.addViolation(
+                            Property.VALID_TREE, "the last audit has no report: " + operation.describeExchange());
+                }
                 continue;
             }
             VerifyReport result = operation.parseReply(VerifyReport.class);

@@ -189,6 +189,12 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsAuditThatEndsWithoutReport() throws IOException {
+        replaceWithError(findOperations(OperationType.VERIFY).getLast(), 503);
+        assertViolated(Property.VALID_TREE);
+    }
+
+    @Test
     void findsReplicaThatIsNeverRepaired() throws IOException {
         getReply(OperationType.VERIFY, 0).withArray("damaged_replicas").add("1-shard-0 on worker-0");
         assertViolated(Property.VALID_TREE);

@@ -1,5 +1,6 @@
 package org.gngtree.system.harness;
 
+import java.net.http.HttpRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -154,11 +155,17 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Removes a stopped node. The member list decides, because a repeated removal gets 404. */
     public void removeNode(NodeProcess node) throws Exception {
+        assertThat(isMember(node)).as("%s is a member before its removal", node).isTrue();
         Waiting.waitUntil(node + " to be removed", () -> {
-            probe.tryRequest(getLeader().getEndpoint(), "DELETE", "/v1/nodes/" + node);
-            return getClusterStatus().nodes().stream()
-                    .noneMatch(member -> member.name().equals(node.getName()));
+            // 409 means that the leader does not count the node as stopped yet.
+            probe.sendRequest(getLeader().getEndpoint(), "DELETE", "/v1/nodes/" + node, HttpRequest.BodyPublishers.noBody())
+                    .ifPresent(response -> assertThat(response.statusCode()).as(response.body()).isIn(204, 404, 409, 503));
+            return !isMember(node);
         });
+    }
+
+    private boolean isMember(NodeProcess node) throws Exception {
+        return getClusterStatus().nodes().stream().anyMatch(member -> member.name().equals(node.getName()));
     }
 
     /** Repeats a request on the running nodes until it succeeds, and returns the body of the reply. */
