@@ -16,6 +16,7 @@ mean something. [docs/guarantees.md](../docs/guarantees.md) describes the result
 | Row ids | One client appends, and retries each append until it is decided | With concurrent appenders a lost reply leaves the order unknown. Concurrent appends are therefore not covered here. |
 | Duplicate builds | Every submission has its own seed | Comparing the ids in replies misses a duplicate whose reply was lost. |
 | Range queries | Radius and box derived from the probe's first kNN answer | A fixed radius gives no hits or thousands, depending on the cluster, and no rows on the boundary. |
+| Fewer than 8 cores | A fixed subset of 10 scenarios, because all 28 extrapolate to 42 to 126 minutes on two cores and CI has 90 | Shorter scenarios would weaken each one. A random subset would make a failure depend on the draw. |
 | Node JVMs | C1 only, with scalar kernels | Not compared by measurement. The vector kernels run in the acceptance tests, which include a killed worker and leader. |
 
 ## Results

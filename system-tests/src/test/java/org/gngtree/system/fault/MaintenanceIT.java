@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 @FaultTest
 class MaintenanceIT {
     @Test
+    @FullSuiteOnly
     void keepsEveryPromiseWithoutFaults() throws Exception {
         Scenario.runScenario(
                 "no_faults",
@@ -29,6 +30,7 @@ class MaintenanceIT {
     }
 
     @Test
+    @FullSuiteOnly
     void movesAllDataFromDrainedToAddedWorkers() throws Exception {
         Scenario.runScenario("drain_and_add", 2, scenario -> {
             ProcessCluster cluster = scenario.getCluster();
@@ -58,6 +60,7 @@ class MaintenanceIT {
     }
 
     @Test
+    @FullSuiteOnly
     void replacesEveryCoordinator() throws Exception {
         Scenario.runScenario("replace_coordinators", scenario -> {
             ProcessCluster cluster = scenario.getCluster();
@@ -75,6 +78,7 @@ class MaintenanceIT {
     }
 
     @Test
+    @FullSuiteOnly
     void repairsReplicasOfDeadWorkers() throws Exception {
         Scenario.runScenario("permanent_loss", scenario -> {
             ProcessCluster cluster = scenario.getCluster();

@@ -16,6 +16,7 @@ class OutageIT {
     private static final Duration LONG_PAUSE = Duration.ofSeconds(70);
 
     @Test
+    @FullSuiteOnly
     void toleratesLongPauseThatEndsAfterCommit() throws Exception {
         Scenario.runScenario("long_pause", scenario -> {
             ProcessCluster cluster = scenario.getCluster();
@@ -83,6 +84,7 @@ class OutageIT {
     }
 
     @Test
+    @FullSuiteOnly
     void losesNothingWhenAllNodesAreKilled() throws Exception {
         Scenario.runScenario("total_kill", scenario -> {
             ProcessCluster cluster = scenario.getCluster();
@@ -154,6 +156,7 @@ class OutageIT {
     }
 
     @Test
+    @FullSuiteOnly
     void waitsWhileAllWorkerDisksAreFull() throws Exception {
         Scenario.runScenario("all_disks_full", scenario -> {
             List<NodeProcess> workers = scenario.getCluster().getWorkers();

@@ -20,8 +20,19 @@ class SingleFaultIT {
             Integer.getInteger("gngtree.faults.moments", Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1);
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"KILL", "PARTITION", "DAMAGED_FILES"})
     void masksFault(Fault fault) throws Exception {
+        runScenario(fault);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"KILL", "PARTITION", "DAMAGED_FILES"})
+    @FullSuiteOnly
+    void masksOtherFault(Fault fault) throws Exception {
+        runScenario(fault);
+    }
+
+    private static void runScenario(Fault fault) throws Exception {
         Scenario.runScenario(fault.name().toLowerCase(Locale.ROOT), scenario -> {
             ProcessCluster cluster = scenario.getCluster();
             for (int index = 0; index < MOMENT_COUNT; index++) {

@@ -9,8 +9,7 @@ import java.util.Locale;
 import org.gngtree.system.harness.NodeProcess;
 import org.gngtree.system.harness.ProcessCluster;
 import org.gngtree.system.harness.Waiting;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * A coordinator returns with a disk that lacks acknowledged writes, while the only other coordinator that has them is
@@ -21,9 +20,18 @@ class StaleCoordinatorIT {
     /** Many election timeouts, during which the two stale coordinators are alone. */
     private static final Duration ELECTION_OPPORTUNITY = Duration.ofSeconds(20);
 
-    @ParameterizedTest
-    @EnumSource(names = {"OLD_DISK", "EMPTY_DISK"})
-    void doesNotVoteBeforeCatchingUp(Fault fault) throws Exception {
+    @Test
+    void doesNotVoteWithOldDiskBeforeCatchingUp() throws Exception {
+        runScenario(Fault.OLD_DISK);
+    }
+
+    @Test
+    @FullSuiteOnly
+    void doesNotVoteWithEmptyDiskBeforeCatchingUp() throws Exception {
+        runScenario(Fault.EMPTY_DISK);
+    }
+
+    private static void runScenario(Fault fault) throws Exception {
         Scenario.runScenario("early_vote_" + fault.name().toLowerCase(Locale.ROOT), scenario -> {
             ProcessCluster cluster = scenario.getCluster();
             NodeProcess leader = cluster.getLeader();
