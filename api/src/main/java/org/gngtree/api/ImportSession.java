@@ -9,7 +9,8 @@ import java.util.List;
  * @param unacknowledged true if the import is committed, but no client has acknowledged that
  * @param storedChunkIndexes the chunks whose rows a resumed import need not send again
  */
-public record ImportSession(long id, int maxChunkRowCount, boolean open, boolean unacknowledged, List<Integer> storedChunkIndexes) {
+public record ImportSession(
+        long id, int maxChunkRowCount, boolean open, boolean unacknowledged, List<Integer> storedChunkIndexes) {
     /** The upper limit of a chunk's size for any dimension. */
     public static final int MAX_CHUNK_BYTES = 32 << 20;
 }

@@ -52,8 +52,9 @@ final class ImportCommand implements Callable<Integer> {
                 dataset, input.getReadOptions(), input.getS3Access(), skipsImported, readsOnWorkers);
         try (GngTreeClient client = connection.createClient()) {
             FileImport fileImport = new FileImport(client, console, settings);
-            Thread notice = new Thread(() -> console.printMessage(
-                    "\ngngtree: interrupted; run the same command again to finish the import without duplicating rows"));
+            Thread notice = new Thread(
+                    () -> console.printMessage(
+                            "\ngngtree: interrupted; run the same command again to finish the import without duplicating rows"));
             Runtime.getRuntime().addShutdownHook(notice);
             FileImport.Result result;
             try {

@@ -4,22 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.io.PrintWriter;
-import java.io.Writer;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.GngTreeClient;
-import picocli.CommandLine;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** Imports files into one real cluster, whose workers may read the directory {@code shared} and a local SeaweedFS. */
@@ -78,7 +78,9 @@ class ImportIT {
 
         assertThat(importRows("nightly", nightly)).isEqualTo(100);
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(100);
-        assertThat(runApiCommand("dataset", "import", "nightly", first, "--skip-imported").err()).contains("skipped 1 of 1 files");
+        assertThat(runApiCommand("dataset", "import", "nightly", first, "--skip-imported")
+                        .err())
+                .contains("skipped 1 of 1 files");
         generateFile(nightly.resolve("2.fbin"), 20);
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(120);
         assertThat(importRows("nightly", first)).isEqualTo(220);
@@ -175,10 +177,12 @@ class ImportIT {
 
     /** Leaves the state of a command that was killed between its commit and the reply. */
     private static void commitWithoutAcknowledgement(String dataset, Path file) throws IOException {
-        Console console = new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
+        Console console =
+                new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
         ImportCommand command = new ImportCommand(console);
         new CommandLine(command).parseArgs(dataset, file.toString(), "--endpoint", endpoints);
-        FileImport.Settings settings = new FileImport.Settings(dataset, command.input.getReadOptions(), null, false, false);
+        FileImport.Settings settings =
+                new FileImport.Settings(dataset, command.input.getReadOptions(), null, false, false);
         try (GngTreeClient client = command.connection.createClient()) {
             new FileImport(client, console, settings).importFiles(command.input.listFiles(command.locations));
         }

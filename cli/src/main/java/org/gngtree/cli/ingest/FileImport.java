@@ -198,9 +198,8 @@ public final class FileImport {
 
     private void reportRepetitions(List<InputFile> inputs, List<InputFile> newInputs, List<ImportedFile> presentFiles) {
         if (newInputs.size() < inputs.size()) {
-            console.printMessage(
-                    "skipped %d of %d files, which dataset %s already holds"
-                            .formatted(inputs.size() - newInputs.size(), inputs.size(), settings.dataset()));
+            console.printMessage("skipped %d of %d files, which dataset %s already holds"
+                    .formatted(inputs.size() - newInputs.size(), inputs.size(), settings.dataset()));
         }
         Set<String> presentNames = presentFiles.stream().map(ImportedFile::name).collect(Collectors.toSet());
         for (InputFile input : newInputs) {

@@ -163,7 +163,11 @@ public final class ImportService {
                 generateChunks(opened, rows, chunkCount);
             } catch (ApiException error) {
                 // A concurrent repetition of the request may have committed the import.
-                if (!catalogClient.readLatest().requireImport(opened.id()).state().isCommitted()) {
+                if (!catalogClient
+                        .readLatest()
+                        .requireImport(opened.id())
+                        .state()
+                        .isCommitted()) {
                     throw error;
                 }
             }

@@ -62,8 +62,9 @@ final class ApiRoutes {
                 Route.createJson(
                         "POST /v1/imports/{id}/commit?chunk_count",
                         request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
-                Route.createEmpty("POST /v1/imports/{id}/acknowledge", request -> api.acknowledgeImport(request.getLong("id"))),
-Route.createEmpty("DELETE /v1/imports/{id}", request -> api.abortImport(request.getLong("id"))),
+                Route.createEmpty(
+                        "POST /v1/imports/{id}/acknowledge", request -> api.acknowledgeImport(request.getLong("id"))),
+                Route.createEmpty("DELETE /v1/imports/{id}", request -> api.abortImport(request.getLong("id"))),
                 Route.createJson(
                         "POST /v1/datasets/{name}/generate",
                         request -> api.generateDataset(

@@ -9,6 +9,8 @@ final class ScenarioSelection {
 
     static boolean isFullSuiteEnabled() {
         String value = System.getProperty(PROPERTY);
-        return value == null ? Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT : Boolean.parseBoolean(value);
+        return value == null
+                ? Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT
+                : Boolean.parseBoolean(value);
     }
 }

@@ -26,7 +26,9 @@ class SingleFaultIT {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"KILL", "PARTITION", "DAMAGED_FILES"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"KILL", "PARTITION", "DAMAGED_FILES"})
     @FullSuiteOnly
     void masksOtherFault(Fault fault) throws Exception {
         runScenario(fault);

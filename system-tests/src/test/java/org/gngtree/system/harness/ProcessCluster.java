@@ -1,10 +1,10 @@
 package org.gngtree.system.harness;
 
-import java.net.http.HttpRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardWatchEventKinds;
@@ -158,14 +158,21 @@ public final class ProcessCluster implements AutoCloseable {
         assertThat(isMember(node)).as("%s is a member before its removal", node).isTrue();
         Waiting.waitUntil(node + " to be removed", () -> {
             // 409 means that the leader does not count the node as stopped yet.
-            probe.sendRequest(getLeader().getEndpoint(), "DELETE", "/v1/nodes/" + node, HttpRequest.BodyPublishers.noBody())
-                    .ifPresent(response -> assertThat(response.statusCode()).as(response.body()).isIn(204, 404, 409, 503));
+            probe.sendRequest(
+                            getLeader().getEndpoint(),
+                            "DELETE",
+                            "/v1/nodes/" + node,
+                            HttpRequest.BodyPublishers.noBody())
+                    .ifPresent(response -> assertThat(response.statusCode())
+                            .as(response.body())
+                            .isIn(204, 404, 409, 503));
             return !isMember(node);
         });
     }
 
     private boolean isMember(NodeProcess node) throws Exception {
-        return getClusterStatus().nodes().stream().anyMatch(member -> member.name().equals(node.getName()));
+        return getClusterStatus().nodes().stream()
+                .anyMatch(member -> member.name().equals(node.getName()));
     }
 
     /** Repeats a request on the running nodes until it succeeds, and returns the body of the reply. */
