@@ -44,6 +44,9 @@ The suite found no broken promise. `ArchitectureTest` found a cycle between `cor
 | `progress-reset` | leader killed in a slow build | `MONOTONIC_PROGRESS` 16 |
 | `early-vote` | stale coordinator, with an old and with an empty disk | `DURABLE_BUILDS` 135 and 251, `DURABLE_APPENDS` 104 and 103, and 11 other properties |
 
+After the query path was rewritten, `shard-dropped-from-search` and `partial-answer` were moved to `ProbeDispatcher` and
+caught again, with 105 and 2 violations.
+
 The workload alone would hardly have caught the partial answer: its clients wait on the isolated nodes. The scenario
 therefore sends one query for all rows itself.
 
