@@ -46,6 +46,7 @@ class ApiRoutesTest {
                     PUT /v1/imports/4/chunks/2?file=..%2Fa+%3Cb%3E%26.csv | 1234 | 204 | uploadChunk[4,2,"../a <b>&.csv","4 bytes"]
                     PUT /v1/imports/4/chunks/2/labels | {"labels":["a","<b>"]} | 204 | uploadLabels[4,2,["a","<b>"]]
                     POST /v1/imports/4/commit?chunk_count=3 | '' | 200 | commitImport[4,3]
+                    POST /v1/imports/4/acknowledge | '' | 204 | acknowledgeImport[4]
                     DELETE /v1/imports/4 | '' | 204 | abortImport[4]
                     POST /v1/datasets/d/generate | {"count":9,"distribution":"x","seed":1} | 200 | generateDataset["d",{"count":9,"distribution":"x","seed":1},"key"]
                     GET /v1/datasets | '' | 200 | listDatasets
