@@ -5,7 +5,7 @@ commits and answers exactly. Speed work is measured against it with a command th
 commits:
 
 ```sh
-benchmarks/rebuild-local 20000000 8
+benchmarks/rebuild-local 10000000 8
 ```
 
 Its last line is `rebuild_wall_seconds`. [docs/performance.md](../docs/performance.md) has the comparisons.

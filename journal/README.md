@@ -1,0 +1,28 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, the failures, and the choice.
+
+| Area | Entry | Decision |
+|---|---|---|
+| Tree | [training-scheme](training-scheme.md) | Synchronous batch GNG and its schedule |
+| | [determinism](determinism.md) | Integer statistics and bit-identical kernels |
+| | [construction-speed](construction-speed.md) | One-core construction, and packed rows |
+| Build | [root-contention](root-contention.md) | Exchanging statistics against gathering samples |
+| | [skew](skew.md) | Splitting large children in place, and balancing shards |
+| | [data-movement](data-movement.md) | A pulled, direct shuffle and copied replicas |
+| | [stragglers](stragglers.md) | Hedging, speculation and avoiding slow workers |
+| | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |
+| | [baseline](baseline.md) | The reference for speed work |
+| Query | [shard-format](shard-format.md) | The shard file and exact search |
+| | [query-speed](query-speed.md) | Projected codes and the distributed query path |
+| Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
+| | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
+| | [transport](transport.md) | Framing and TLS |
+| | [http-overhead](http-overhead.md) | The HTTP server on one core |
+| Data | [input-formats](input-formats.md) | Readers and repeatable imports |
+| | [input-snapshots](input-snapshots.md) | Labels and removed files |
+| | [schedule-clock](schedule-clock.md) | Schedules under clock jumps |
+| Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
+| | [python-client](python-client.md) | The client's HTTP layer |
+| Testing | [simulation](simulation.md) | The deterministic simulation |
+| | [fault-testing](fault-testing.md) | Real processes and the history checker |

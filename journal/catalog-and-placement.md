@@ -1,0 +1,48 @@
+# Catalog replicas, repair and placement
+
+These choices were made by reasoning and calculation. The alternatives were not built.
+
+## Every node replicates the catalog
+
+Queries must work without coordinators, so every node needs versions and replica lists. At 2B rows the catalog lists
+about 22,000 files.
+
+| Option | Why not, or why |
+|---|---|
+| Send the whole catalog when it changes | Progress changes twice a second. About 600 KB (estimated) times 1,000 nodes would saturate a one-core leader |
+| A separate, rarely changing view for workers | Two formats and two paths, and a commit still sends all of it |
+| **Send the log entries, and apply them on every node** | One state machine. A commit of 3,200 shards is 74 KB compressed (measured on synthetic names) |
+
+The replica lives in memory only. A restarted node must hear from a leader before it answers, so an old disk cannot
+bring back an old catalog. The price is that such a node answers no query while there is no leader.
+
+The simulation counted 19,340 messages and 16.6 MB at the leader per build with 1,000 workers, of which 15.9 MB were
+catalog updates, including the end of the preceding import.
+
+Two reuses of names were found in review, not by a test. A forced recovery could reuse a build id while workers held the
+lost build's files; ids now skip to a new range. A recreated dataset restarted at version 1, so `min_version` could not
+exclude a cut-off node that served its namesake; it now continues the numbering.
+
+## The catalog states the goal, and workers converge
+
+With imperative repair ("copy, then record"), a worker whose catalog lags can delete the fresh copy as garbage before it
+is recorded. Instead the leader first lists the new replica. One loop per worker fetches what is listed and deletes what
+is not, and the leader drops the old replica only after enough workers report the file at that revision. An empty disk,
+an old disk, a corrupt file and draining then need no code of their own.
+
+## Two copysets per worker
+
+Calculated for 400 workers of which 20 lose their disks at once:
+
+| Placement | Distinct triples | Chance of losing some file | Peers that share a dead worker's input |
+|---|---|---|---|
+| One copyset per worker | 134 | 1.4% | 2 |
+| **Two** | 272 | 2.9% | 4 |
+| Random, 8,000 files | 8,000 | 58% | about 100 |
+
+With one copyset, each peer of a dead worker serves 50% more of the shuffle; with two, 25%. The overlap was not varied in
+a measurement. A lost shard is rebuilt from the input, so only chunks count as a real loss. Substitutes for failed or slow
+targets add further triples, which nothing merges back.
+
+Workers are sorted by zone and name and cut into three strata, and a copyset takes one from each. Random triples were
+rejected because about two of 267 would fall within some run of 20 neighbouring names.
