@@ -56,6 +56,7 @@ public final class TaskDispatcher<R> {
     private final Set<Task> runningTasks = new LinkedHashSet<>();
     private final List<Long> finishedNanos = new ArrayList<>();
     private List<String> availableWorkers = List.of();
+    private double meanTaskWeight;
     private long maxWorkerWeight;
     private int queuedCount;
     private int unfinishedCount;
@@ -115,6 +116,7 @@ public final class TaskDispatcher<R> {
         assignTasks(taskIndexes, weights, availableWorkers)
                 .forEach((index, name) -> getWorker(name).queue.add(new Task(index, weights.applyAsLong(index))));
         long totalWeight = taskIndexes.stream().mapToLong(weights::applyAsLong).sum();
+        meanTaskWeight = (double) totalWeight / taskIndexes.size();
         maxWorkerWeight = (long) Math.ceil(MAX_WEIGHT_RATIO * totalWeight / availableWorkers.size());
         queuedCount = taskIndexes.size();
         unfinishedCount = taskIndexes.size();
@@ -198,9 +200,9 @@ public final class TaskDispatcher<R> {
     }
 
     private void speculateOnStragglers() {
-        Duration delay =
-                Duration.ofNanos(SPECULATION.getDelayNanos(finishedNanos, Math.min(workers.size(), unfinishedCount)));
+        long delayNanos = SPECULATION.getDelayNanos(finishedNanos, Math.min(workers.size(), unfinishedCount));
         for (Task task : List.copyOf(runningTasks)) {
+            Duration delay = Duration.ofNanos((long) (delayNanos * getRelativeSize(task)));
             if (task.runningCount < MAX_CONCURRENT_ATTEMPT_COUNT
                     && node.tasks().hasElapsed(task.startNanoTime, delay)) {
                 workers.values().stream()
@@ -217,6 +219,11 @@ public final class TaskDispatcher<R> {
         }
     }
 
+    /** Returns how much longer than a mean task {@code task} may take. Small tasks are bound by latency, not by weight. */
+    private double getRelativeSize(Task task) {
+        return Math.max(1, task.weight / meanTaskWeight);
+    }
+
     private void startAttempt(WorkerState worker, Task task) {
         long startNanoTime = node.scheduler().getNanoTime();
         worker.runningCount++;
@@ -229,7 +236,8 @@ public final class TaskDispatcher<R> {
                 result -> {
                     worker.runningCount--;
                     if (runningTasks.remove(task)) {
-                        finishedNanos.add(node.scheduler().getNanoTime() - startNanoTime);
+                        finishedNanos.add(
+                                (long) ((node.scheduler().getNanoTime() - startNanoTime) / getRelativeSize(task)));
                         unfinishedCount--;
                         sink.accept(task.index, result);
                     }
