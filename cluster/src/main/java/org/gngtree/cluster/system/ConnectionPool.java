@@ -24,12 +24,6 @@ import org.gngtree.cluster.runtime.Transport;
 final class ConnectionPool implements Connection.Owner, AutoCloseable {
     private static final int PROTOCOL_VERSION = 1;
 
-    /**
-     * Bounds the unacknowledged bytes of a bulk connection. With the system's default of several MB, transfers fill the queues of the network, and
-     * queries wait behind them. See journal/data-movement.md.
-     */
-    private static final int BULK_SEND_BUFFER_BYTES = 192 << 10;
-
     private final Transport.Lane lane;
     private final TransportOptions options;
     private final RequestDispatcher dispatcher;
@@ -150,12 +144,9 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
     }
 
     /** TCP keepalive reclaims idle connections to machines that have disappeared. */
-    private void registerChannel(NetworkThread thread, Channel channel) {
+    private static void registerChannel(NetworkThread thread, Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        if (lane == Transport.Lane.BULK) {
-            channel.config().setOption(ChannelOption.SO_SNDBUF, BULK_SEND_BUFFER_BYTES);
-        }
         channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
         thread.eventLoop().register(channel);
     }

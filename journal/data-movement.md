@@ -1,0 +1,48 @@
+# Data movement
+
+## Problem
+
+Regrouping rows at every level would move the whole input four or five times. On the test machines the network runs
+through tunnels on the worker's only core: a plain all-to-all among 8 of them reached 108-131 MB/s per node and used 78 to
+98% of that core. Bytes are therefore CPU time, about 9 s per GB.
+
+Rows stay in place while the upper tree grows, and move once. The remaining choices are how they move, and how a shard
+reaches its replicas.
+
+## Options
+
+All are built, selected by `--shuffle-plan` and `--replication-plan`, and give the same digest. Measured on 40 one-core
+machines with 40M `skewed` rows (10.24 GB) and no query load, three alternating runs:
+
+| Plan | Whole build, s | `partition` + `shards`, s | Shuffle, GB | Replication, GB |
+|---|---|---|---|---|
+| **Pull, direct; copy the shard** | 19.2, 18.4, 18.7 | 15.2, 15.3, 15.4 | 10.5 | 17.5 |
+| Push | 24.8, 24.3, 23.7 | 21.3, 21.1, 20.7 | 12.2-13.6 | 18.6-19.3 |
+| Pull through relays (two hops) | 22.3, 21.4, 20.5 | 18.3, 18.4, 17.6 | 18.1-18.3 | 17.5 |
+| Every replica pulls and builds | 25.2, 24.1, 23.1 | 22.1, 20.8, 19.6 | 31.4-32.2 | 0.08 |
+
+- **Pull** sorts each partition into a scratch file, and a builder asks for one shard when it has memory for it. A retry,
+  a duplicate and a stolen task are all just another pull.
+- **Push** fixes the builders in advance. Its shuffle cannot overlap with construction, and a shard that is duplicated or
+  reassigned has to be pulled as well, which is the likely source of its extra bytes.
+- **Two hops** cut a worker's connections from 39 to 11 and cost 1.7 times the shuffle bytes. It is meant for 1,000
+  workers, where it has not been measured.
+- **Building on each replica** was expected to save the bytes of codes and tree nodes. Once shards stored packed rows, a
+  finished shard became smaller than its raw rows (218 against 268 bytes per row), and this plan lost its only advantage.
+
+## What each change gained
+
+200M rows on 40 workers; single runs.
+
+| Change | Effect |
+|---|---|
+| Packed rows in shards ([construction-speed.md](construction-speed.md)) | Replication fell from 119.4 to 87.3 GB, although projected codes added 8 bytes per row |
+| At most about 12 MB in flight per pull | No effect on time was isolated; it bounds memory ([worker-memory.md](worker-memory.md)) |
+| Manifest pieces forwarded as they arrive; connections opened during the first phase | Meant for hundreds of workers; no effect was measurable on 40 |
+| A 192 KiB send buffer per bulk connection | **Reverted.** Queries take 250 ms at the median during a build, and I guessed that they wait behind bulk data in the network. The median fell only from 247 to 224 ms, while the loaded build went from 115.4 to 129.7 s. The straggler threshold of [skew.md](skew.md) changed in the same run |
+
+## Untried
+
+- Packing the shuffle's rows. Coding the sign-and-exponent byte in 4 bits would save 12% of a third of the bytes (calculated).
+- Keeping the first shards' segments in memory. The `partition` phase writes 1.35 GB per worker at the disk's 200-300 MB/s.
+- Overlapping the upper levels' barriers, at which workers are idle about half of the time.
