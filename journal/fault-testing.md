@@ -74,3 +74,8 @@ A model that wrote neither the system nor the tests reviewed the three correctio
 - A missing directory fsync, and torn sectors. The library also skips the real fsync, because only its trace matters.
 - Real packet loss: the proxy sees byte streams, so it imitates the delays and resets that loss causes.
 - Five coordinators, forced recovery, and a coordinator that moves to another address.
+
+## The subset for small machines
+
+A second reading by a model noted that the subset had no paused node, although P4 names them. `PAUSE` is now part of it.
+The 70 s pause remains in the full suite only, because the whole suite may not fit 90 minutes on two cores.

@@ -90,3 +90,10 @@ Once, single lines of the production source were also changed, each run on seeds
 | A copied file is not verified | 5 | `file-changed` |
 | Placement does not require two zones | 348 | `availability` |
 | The catalog keeps no progress high-water mark | **none** | `ProgressReporter` also starts from the committed fraction, which probably hides it |
+
+## Second reading of later test changes
+
+A model that wrote none of them read the tightened lost-input, deletion, audit and row-count checks and found each at
+least as strict as before. It found one loss of coverage: when the training mode moved from the cluster's settings into the
+build request, clusters of 1,000 workers stopped drawing it, and small ones drew it half as often. Every build draws it again.
+The other plans still run on small clusters only.

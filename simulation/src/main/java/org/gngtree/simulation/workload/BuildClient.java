@@ -35,10 +35,11 @@ public final class BuildClient {
         // Each shard costs one call per worker, and no shard limit is below the leaf size, so large leaves bound the
         // run time.
         int leafSize = (int) (largeCluster ? random.drawLogUniform(100, 400) : random.drawLogUniform(8, 128));
+        ExecutionPlan.Training training = random.drawElement(List.of(ExecutionPlan.Training.values()));
         ExecutionPlan plan = largeCluster || random.nextBoolean()
-                ? null
+                ? new ExecutionPlan(training, null, null)
                 : new ExecutionPlan(
-                        random.drawElement(List.of(ExecutionPlan.Training.values())),
+                        training,
                         random.drawElement(List.of(ExecutionPlan.Shuffle.values())),
                         random.drawElement(List.of(ExecutionPlan.Replication.values())));
         BuildRequest request = new BuildRequest(random.nextLong(), partitionCount, leafSize, plan);

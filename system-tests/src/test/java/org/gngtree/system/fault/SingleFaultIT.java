@@ -20,7 +20,7 @@ class SingleFaultIT {
             Integer.getInteger("gngtree.faults.moments", Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1);
 
     @ParameterizedTest
-    @EnumSource(names = {"KILL", "PARTITION", "DAMAGED_FILES"})
+    @EnumSource(names = {"KILL", "PAUSE", "PARTITION", "DAMAGED_FILES"})
     void masksFault(Fault fault) throws Exception {
         runScenario(fault);
     }
@@ -28,7 +28,7 @@ class SingleFaultIT {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"KILL", "PARTITION", "DAMAGED_FILES"})
+            names = {"KILL", "PAUSE", "PARTITION", "DAMAGED_FILES"})
     @FullSuiteOnly
     void masksOtherFault(Fault fault) throws Exception {
         runScenario(fault);
