@@ -79,3 +79,12 @@ A model that wrote neither the system nor the tests reviewed the three correctio
 
 A second reading by a model noted that the subset had no paused node, although P4 names them. `PAUSE` is now part of it.
 The 70 s pause remains in the full suite only, because the whole suite may not fit 90 minutes on two cores.
+
+## Runs on 12 machines
+
+The same fault schedule ran twice, with the recorder and checker unchanged apart from the corrections above. It passed at
+`c9c7bde`, shortly before the baseline (32,519 exchanges, 33 digests), and at `791ae59` (31,675 exchanges, 22 digests).
+In both, about a sixth of the attempts got no reply, which is expected of clients that keep trying dead and paused nodes.
+
+Neither this check nor any other test exposed the workers' running out of heap ([worker-memory.md](worker-memory.md)),
+because a million rows do not fill it. Only the 200M-row benchmark did.
