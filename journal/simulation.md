@@ -97,3 +97,8 @@ A model that wrote none of them read the tightened lost-input, deletion, audit a
 least as strict as before. It found one loss of coverage: when the training mode moved from the cluster's settings into the
 build request, clusters of 1,000 workers stopped drawing it, and small ones drew it half as often. Every build draws it again.
 The other plans still run on small clusters only.
+
+With that change, seed 4329 failed with `storage-converges`. **System:** a `setSchedule` attempt that its client had given
+up on was committed after the acknowledged `deleteSchedule`, so builds ran every minute from then on. Each node had made
+up its own key. The calls that set or delete a schedule, set the retention and change draining now take the client's
+idempotency key, which the Java client generates per logical call; the simulated schedule client sends one as well.

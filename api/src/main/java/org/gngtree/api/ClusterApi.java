@@ -50,7 +50,7 @@ public interface ClusterApi {
     void deleteDataset(String dataset, @Nullable String idempotencyKey);
 
     /** {@code PUT /v1/datasets/{name}/retention?version_count=N}: sets how many versions are kept. */
-    DatasetStatus setRetention(String dataset, int versionCount);
+    DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey);
 
     /** {@code POST /v1/datasets/{name}/rollback?version=V}: publishes a retained version under a new number. */
     DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey);
@@ -62,7 +62,7 @@ public interface ClusterApi {
     DatasetStatus removeFile(String dataset, long fileId);
 
     /** {@code PUT /v1/datasets/{name}/schedule}: creates or replaces the dataset's recurring build. */
-    ScheduleStatus setSchedule(String dataset, ScheduleRequest request);
+    ScheduleStatus setSchedule(String dataset, ScheduleRequest request, @Nullable String idempotencyKey);
 
     /** {@code GET /v1/datasets/{name}/schedule}. */
     ScheduleStatus getSchedule(String dataset);
@@ -71,7 +71,7 @@ public interface ClusterApi {
     List<ScheduleStatus> listSchedules();
 
     /** {@code DELETE /v1/datasets/{name}/schedule}: removes the schedule, if any. Its queued builds still run. */
-    void deleteSchedule(String dataset);
+    void deleteSchedule(String dataset, @Nullable String idempotencyKey);
 
     /** {@code POST /v1/datasets/{name}/builds}: queues a build durably and replies 202. */
     BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey);
@@ -116,7 +116,7 @@ public interface ClusterApi {
     QueryStatistics getQueryStatistics();
 
     /** {@code PUT /v1/nodes/{name}/draining?enabled=B}: starts or stops moving all data off a worker. */
-    void setDraining(String worker, boolean draining);
+    void setDraining(String worker, boolean draining, @Nullable String idempotencyKey);
 
     /** {@code DELETE /v1/nodes/{name}}: forgets a stopped node, and declares the data on its disk lost. */
     void removeNode(String node);

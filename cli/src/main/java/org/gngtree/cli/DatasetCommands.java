@@ -84,7 +84,7 @@ final class DatasetCommands {
                     int versionCount,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(client.setRetention(name, versionCount));
+            console.printResult(client.setRetention(name, versionCount, null));
         }
     }
 

@@ -43,7 +43,7 @@ final class NodeCommands {
             @Option(names = "--cancel", description = "Let the worker store data again.") boolean cancel,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            client.setDraining(name, !cancel);
+            client.setDraining(name, !cancel, null);
             console.printResult(new DrainResult(name, !cancel));
         }
     }

@@ -44,7 +44,7 @@ final class ScheduleCommands {
         try (GngTreeClient client = connection.createClient()) {
             ScheduleRequest request =
                     new ScheduleRequest(cron, timeZone, buildOptions.createRequest(), overdueAfterSeconds);
-            console.printResult(client.setSchedule(name, request));
+            console.printResult(client.setSchedule(name, request, null));
         }
     }
 
@@ -77,7 +77,7 @@ final class ScheduleCommands {
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            client.deleteSchedule(name);
+            client.deleteSchedule(name, null);
             console.printResult(Map.of("deleted", name));
         }
     }

@@ -232,7 +232,7 @@ class MonitoringIT {
         client.uploadChunk(importId, 0, MARKUP, new byte[Float.BYTES]);
         client.uploadLabels(importId, 0, List.of(MARKUP));
         client.commitImport(importId, 1);
-        client.setSchedule("labelled", new ScheduleRequest("0 2 29 2 *", "Europe/Berlin", null, null));
+        client.setSchedule("labelled", new ScheduleRequest("0 2 29 2 *", "Europe/Berlin", null, null), null);
         long id = client.submitBuild("labelled", new BuildRequest(null, null, null), null)
                 .id();
         browser.awaitText("#query-title", "labelled, version 1");

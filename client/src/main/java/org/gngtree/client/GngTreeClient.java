@@ -138,9 +138,11 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public DatasetStatus setRetention(String dataset, int versionCount) {
+    public DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey) {
         return fetchRecord(
-                createDatasetCall("PUT", dataset, "/retention?version_count=" + versionCount), DatasetStatus.class);
+                createDatasetCall("PUT", dataset, "/retention?version_count=" + versionCount)
+                        .withIdempotencyKey(idempotencyKey),
+                DatasetStatus.class);
     }
 
     @Override
@@ -161,8 +163,12 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public ScheduleStatus setSchedule(String dataset, ScheduleRequest request) {
-        return fetchRecord(createDatasetCall("PUT", dataset, "/schedule").withJson(request), ScheduleStatus.class);
+    public ScheduleStatus setSchedule(String dataset, ScheduleRequest request, @Nullable String idempotencyKey) {
+        return fetchRecord(
+                createDatasetCall("PUT", dataset, "/schedule")
+                        .withIdempotencyKey(idempotencyKey)
+                        .withJson(request),
+                ScheduleStatus.class);
     }
 
     @Override
@@ -177,8 +183,8 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public void deleteSchedule(String dataset) {
-        caller.executeCall(createDatasetCall("DELETE", dataset, "/schedule"));
+    public void deleteSchedule(String dataset, @Nullable String idempotencyKey) {
+        caller.executeCall(createDatasetCall("DELETE", dataset, "/schedule").withIdempotencyKey(idempotencyKey));
     }
 
     @Override
@@ -258,8 +264,9 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public void setDraining(String worker, boolean draining) {
-        caller.executeCall(ApiCall.create("PUT", "/v1/nodes/" + encodeName(worker) + "/draining?enabled=" + draining));
+    public void setDraining(String worker, boolean draining, @Nullable String idempotencyKey) {
+        caller.executeCall(ApiCall.create("PUT", "/v1/nodes/" + encodeName(worker) + "/draining?enabled=" + draining)
+                .withIdempotencyKey(idempotencyKey));
     }
 
     @Override

@@ -188,7 +188,7 @@ final class OutageChecks {
 
     private void checkDraining(SimulatedNode worker) {
         String name = worker.getName();
-        client.runWithRetries("drain " + name, api -> api.setDraining(name, true));
+        client.runWithRetries("drain " + name, api -> api.setDraining(name, true, null));
         convergence.waitUntilResolved("worker-drains", () -> {
             ClusterStatus status = client.callWithRetries("get cluster status", ClusterApi::getClusterStatus);
             boolean drained = status.nodes().stream()

@@ -147,9 +147,10 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public DatasetStatus setRetention(String dataset, int versionCount) {
+    public DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey) {
         Arguments.checkRange("version_count", versionCount, 1, MAX_RETAINED_VERSION_COUNT);
-        catalogClient.submitCommand(new DatasetCommands.SetRetention(resolveKey(null), dataset, versionCount));
+        catalogClient.submitCommand(
+                new DatasetCommands.SetRetention(resolveKey(idempotencyKey), dataset, versionCount));
         return node.getCatalog().describeDataset(dataset);
     }
 
@@ -175,9 +176,9 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public ScheduleStatus setSchedule(String dataset, ScheduleRequest request) {
+    public ScheduleStatus setSchedule(String dataset, ScheduleRequest request, @Nullable String idempotencyKey) {
         catalogClient.submitCommand(Schedules.createCommand(
-                resolveKey(null), dataset, request, node.scheduler().getEpochMillis()));
+                resolveKey(idempotencyKey), dataset, request, node.scheduler().getEpochMillis()));
         return Schedules.describeSchedule(
                 node.getCatalog(), dataset, node.scheduler().getEpochMillis());
     }
@@ -195,8 +196,8 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public void deleteSchedule(String dataset) {
-        catalogClient.submitCommand(new ScheduleCommands.DeleteSchedule(resolveKey(null), dataset));
+    public void deleteSchedule(String dataset, @Nullable String idempotencyKey) {
+        catalogClient.submitCommand(new ScheduleCommands.DeleteSchedule(resolveKey(idempotencyKey), dataset));
     }
 
     @Override
@@ -283,10 +284,11 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public void setDraining(String worker, boolean draining) {
+    public void setDraining(String worker, boolean draining, @Nullable String idempotencyKey) {
         int minWorkerCount =
                 Math.min(Placement.MAX_REPLICA_COUNT, node.settings().initialWorkerCount());
-        catalogClient.submitCommand(new MemberCommands.SetDraining(resolveKey(null), worker, draining, minWorkerCount));
+        catalogClient.submitCommand(
+                new MemberCommands.SetDraining(resolveKey(idempotencyKey), worker, draining, minWorkerCount));
     }
 
     @Override

@@ -90,7 +90,10 @@ final class ApiRoutes {
                         request -> api.removeFile(request.getString("name"), request.getLong("id"))),
                 Route.createJson(
                         "PUT /v1/datasets/{name}/retention?version_count",
-                        request -> api.setRetention(request.getString("name"), request.getInt("version_count"))),
+                        request -> api.setRetention(
+                                request.getString("name"),
+                                request.getInt("version_count"),
+                                request.getIdempotencyKey())),
                 Route.createJson(
                         "POST /v1/datasets/{name}/rollback?version",
                         request -> api.rollBackDataset(
@@ -127,12 +130,15 @@ final class ApiRoutes {
         return List.of(
                 Route.createJson(
                         "PUT /v1/datasets/{name}/schedule",
-                        request -> api.setSchedule(request.getString("name"), request.readJson(ScheduleRequest.class))),
+                        request -> api.setSchedule(
+                                request.getString("name"),
+                                request.readJson(ScheduleRequest.class),
+                                request.getIdempotencyKey())),
                 Route.createJson(
                         "GET /v1/datasets/{name}/schedule", request -> api.getSchedule(request.getString("name"))),
                 Route.createEmpty(
                         "DELETE /v1/datasets/{name}/schedule",
-                        request -> api.deleteSchedule(request.getString("name"))),
+                        request -> api.deleteSchedule(request.getString("name"), request.getIdempotencyKey())),
                 Route.createJson("GET /v1/schedules", _ -> Map.of("schedules", api.listSchedules())));
     }
 
@@ -172,7 +178,8 @@ final class ApiRoutes {
                 Route.createJson("GET /v1/cluster/query-statistics", _ -> api.getQueryStatistics()),
                 Route.createEmpty(
                         "PUT /v1/nodes/{name}/draining?enabled",
-                        request -> api.setDraining(request.getString("name"), request.getBoolean("enabled"))),
+                        request -> api.setDraining(
+                                request.getString("name"), request.getBoolean("enabled"), request.getIdempotencyKey())),
                 Route.createEmpty("DELETE /v1/nodes/{name}", request -> api.removeNode(request.getString("name"))));
     }
 }

@@ -52,13 +52,13 @@ class ApiRoutesTest {
                     GET /v1/datasets | '' | 200 | listDatasets
                     GET /v1/datasets/a%20b | '' | 200 | getDataset["a b"]
                     DELETE /v1/datasets/d | '' | 204 | deleteDataset["d","key"]
-                    PUT /v1/datasets/d/retention?version_count=3 | '' | 200 | setRetention["d",3]
+                    PUT /v1/datasets/d/retention?version_count=3 | '' | 200 | setRetention["d",3,"key"]
                     POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,"key"]
                     GET /v1/datasets/d/files | '' | 200 | listFiles["d"]
                     DELETE /v1/datasets/d/files/3 | '' | 200 | removeFile["d",3]
-                    PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}}]
+                    PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}},"key"]
                     GET /v1/datasets/d/schedule | '' | 200 | getSchedule["d"]
-                    DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d"]
+                    DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d","key"]
                     GET /v1/schedules | '' | 200 | listSchedules
                     POST /v1/datasets/d/builds | {"seed":2,"leaf_size":8} | 202 | submitBuild["d",{"seed":2,"leaf_size":8},"key"]
                     POST /v1/datasets/d/builds | '' | 202 | submitBuild["d",{},"key"]
@@ -73,7 +73,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/verify?version=2 | '' | 200 | verifyVersion["d",2]
                     GET /v1/node | '' | 200 | getNodeStatus
                     GET /v1/cluster | '' | 200 | getClusterStatus
-                    PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true]
+                    PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true,"key"]
                     GET /v1/datasets/d/tree | '' | 200 | getTreeNode["d",null,null]
                     GET /v1/datasets/d/tree?path=1.2&version=3 | '' | 200 | getTreeNode["d",3,"1.2"]
                     GET /v1/cluster/query-statistics/ | '' | 200 | getQueryStatistics

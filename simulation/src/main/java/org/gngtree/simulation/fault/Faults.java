@@ -244,7 +244,7 @@ public final class Faults {
         try {
             client.runWithRetries(
                     "set draining of " + node.getName() + " to " + draining,
-                    api -> api.setDraining(node.getName(), draining));
+                    api -> api.setDraining(node.getName(), draining, null));
         } catch (ApiException error) {
             // Too few workers would remain, or the worker has been replaced in the meantime.
             if (error.getCode() != ErrorCode.CONFLICT && error.getCode() != ErrorCode.NOT_FOUND) {

@@ -35,7 +35,8 @@ public final class DatasetClient {
     }
 
     public void setRetention(int versionCount) {
-        client.callWithRetries("retain " + versionCount, api -> api.setRetention(dataset.getName(), versionCount));
+        client.callWithRetries(
+                "retain " + versionCount, api -> api.setRetention(dataset.getName(), versionCount, null));
     }
 
     /** Verifies a version, and checks that a valid report describes it. Returns nothing if it has been retired. */

@@ -22,6 +22,7 @@ public final class ScheduleClient {
     private final String datasetName;
     private final BuildRequest request;
     private final ScheduleMonitor monitor;
+    private int keyCount;
 
     public ScheduleClient(SimulatedCluster cluster, BuildHistory buildHistory, DatasetHistory dataset) {
         this.cluster = cluster;
@@ -40,7 +41,8 @@ public final class ScheduleClient {
     /** Sets a schedule whose runs are overdue after a minute. */
     public ScheduleStatus setSchedule(String cron) {
         ScheduleRequest schedule = new ScheduleRequest(cron, "Europe/Berlin", request, 60);
-        return client.callWithRetries("set schedule", api -> api.setSchedule(datasetName, schedule));
+        String key = "schedule-" + keyCount++;
+        return client.callWithRetries("set schedule", api -> api.setSchedule(datasetName, schedule, key));
     }
 
     public ScheduleStatus getStatus() {
@@ -48,7 +50,8 @@ public final class ScheduleClient {
     }
 
     public void deleteSchedule() {
-        client.runWithRetries("delete schedule", api -> api.deleteSchedule(datasetName));
+        String key = "schedule-" + keyCount++;
+        client.runWithRetries("delete schedule", api -> api.deleteSchedule(datasetName, key));
     }
 
     /** Describes the status unless it is healthy and its last run was due within the past minute of the true clock. */
