@@ -21,10 +21,10 @@ def write_parquet(name, columns, **options):
     pq.write_table(pa.table(columns), f"samples/{name}.parquet", row_group_size=110, **options)
 
 
-def write_hdf5(name, matrix, **options):
-    with h5py.File(f"samples/{name}.hdf5", "w") as file:
+def write_hdf5(name, matrix, names=labels, libver=None, **options):
+    with h5py.File(f"samples/{name}.hdf5", "w", libver=libver) as file:
         file["test"] = rows[:3].astype("f4")
-        file["name"] = labels
+        file["name"] = names
         file.create_dataset("train", data=matrix, **options)
 
 
@@ -56,3 +56,13 @@ write_parquet("short-row", {"vector": create_lists(replace_invalid_row([1, 2, 3]
 write_hdf5("contiguous", rows.astype("f4"))
 write_hdf5("chunked-gzip", rows.astype(">f8"), chunks=(70, 3), compression="gzip", shuffle=True)
 write_hdf5("nan", rows_with_nan)
+encoded_labels = [label.encode() for label in labels]
+write_hdf5("checksums", rows.astype("f4"), np.array(encoded_labels), chunks=(70, 3), shuffle=True, fletcher32=True)
+write_hdf5("resizable-rows", rows.astype("u1"), encoded_labels, "latest", chunks=(7, 3), maxshape=(None, DIMENSION))
+write_hdf5("resizable-columns", rows.astype("u1"), range(ROW_COUNT), "latest", chunks=(70, 3), maxshape=(ROW_COUNT, None))
+np.save("samples/bytes.npy", rows.astype("u1"))
+
+table = pa.table({"vector": create_lists(rows.tolist()), "name": labels})
+with pq.ParquetWriter("samples/empty-groups.parquet", table.schema) as writer:
+    for group in table[:0], table[:100], table[:0], table[100:], table[:0]:
+        writer.write_table(group)

@@ -35,6 +35,8 @@ public final class FbinFormat {
                     StandardOpenOption.CREATE,
                     StandardOpenOption.TRUNCATE_EXISTING)) {
                 writeRows(channel, rows);
+                // Without the fsync, a power loss can leave a file of the right size whose rows read as zeros.
+                channel.force(false);
             }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {

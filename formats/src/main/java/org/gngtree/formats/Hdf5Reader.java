@@ -4,18 +4,18 @@ import io.jhdf.HdfFile;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.dataset.ChunkedDataset;
 import io.jhdf.api.dataset.ContiguousDataset;
+import io.jhdf.dataset.chunked.ChunkedDatasetV4;
+import io.jhdf.filter.FilterManager;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.OrderedDataType;
+import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV4;
 import java.io.IOException;
-import java.lang.reflect.Array;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SeekableByteChannel;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +27,14 @@ final class Hdf5Reader implements RowReader {
     private static final String DEFAULT_DATASET = "train";
     private static final int MAX_CHUNK_ROW_BYTES = 256 << 20;
 
+    static {
+        FilterManager.addFilter(new Hdf5ChecksumFilter());
+    }
+
     private final String location;
     private final HdfFile file;
     private final Dataset matrix;
-    private final @Nullable Dataset labelDataset;
+    private final @Nullable Hdf5Labels labelDataset;
     private final ElementType elementType;
     private final ByteOrder byteOrder;
     private final int dimension;
@@ -49,11 +53,8 @@ final class Hdf5Reader implements RowReader {
         rowCount = matrix.getDimensionsAsLong()[0];
         dimension = RowReader.checkDimension(location, matrix.getDimensionsAsLong()[1]);
         String labelName = options.labelColumn();
-        labelDataset = labelName == null ? null : findDataset(location, file, labelName);
-        if (labelDataset != null && !Arrays.equals(labelDataset.getDimensionsAsLong(), new long[] {rowCount})) {
-            throw new InvalidVectorFileException(
-                    location, "the label dataset '" + labelName + "' must have the shape (" + rowCount + ",)");
-        }
+        labelDataset =
+                labelName == null ? null : new Hdf5Labels(location, findDataset(location, file, labelName), rowCount);
         if (matrix instanceof ContiguousDataset contiguous && !matrix.isEmpty()) {
             MatrixLayout layout = new MatrixLayout(
                     file.getUserBlockSize() + contiguous.getDataAddress(),
@@ -65,6 +66,7 @@ final class Hdf5Reader implements RowReader {
                     /* endsFile= */ false);
             contiguousRows = MatrixReader.open(input, _ -> layout);
         } else if (matrix instanceof ChunkedDataset || rowCount == 0) {
+            checkChunkIndex();
             contiguousRows = null;
         } else {
             throw new InvalidVectorFileException(
@@ -107,8 +109,7 @@ final class Hdf5Reader implements RowReader {
     public void readRows(int count, float[] destination, int offset, List<String> labels) throws IOException {
         if (labelDataset != null) {
             try {
-                Object slice = labelDataset.getData(new long[] {nextRow}, new int[] {count});
-                IntStream.range(0, count).forEach(index -> labels.add(String.valueOf(Array.get(slice, index))));
+                labelDataset.readLabels(nextRow, count, labels);
             } catch (RuntimeException exception) {
                 throw describeFailure(location, nextRow, exception);
             }
@@ -129,6 +130,22 @@ final class Hdf5Reader implements RowReader {
             if (contiguousRows != null) {
                 contiguousRows.close();
             }
+        }
+    }
+
+    /** HDF5 numbers the chunks of an array index by the maximum shape, but jHDF assumes the current shape. */
+    private void checkChunkIndex() throws InvalidVectorFileException {
+        if (matrix instanceof ChunkedDatasetV4 chunked
+                && matrix.getMaxSize()[1] != dimension
+                && chunked.getHeader()
+                                .getMessageOfType(ChunkedDataLayoutMessageV4.class)
+                                .getIndexingType()
+                        != ChunkedDataLayoutMessageV4.B_TREE_V2_INDEX) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "dataset '" + matrix.getName()
+                            + "' has a resizable dimension and an array index, which is not supported; write it with maxshape=(None, "
+                            + dimension + ")");
         }
     }
 
@@ -208,6 +225,9 @@ final class Hdf5Reader implements RowReader {
 
     private static InvalidVectorFileException describeFailure(String location, long row, RuntimeException exception) {
         return new InvalidVectorFileException(
-                location, row, "cannot be read: the file is truncated, damaged or not HDF5: " + exception.getMessage());
+                location,
+                row,
+                "cannot be read: the file is truncated, damaged or not HDF5, or has unwritten chunks, a virtual or external dataset or an unsupported filter: "
+                        + exception.getMessage());
     }
 }

@@ -10,7 +10,7 @@ import org.gngtree.formats.MatrixLayout.Arrangement;
 
 /**
  * NumPy's {@code .npy} format, versions 1 to 3: a magic string, the major and minor version, the header length (uint16
- * in version 1, else uint32), a Python dictionary literal, then the elements. The array must be a matrix of floats.
+ * in version 1, else uint32), a Python dictionary literal, then the elements. The array must be a matrix of floats or bytes.
  */
 final class NpyFormat {
     private static final ByteBuffer MAGIC = StandardCharsets.ISO_8859_1.encode("\u0093NUMPY");
@@ -18,7 +18,7 @@ final class NpyFormat {
     private static final int MAX_MAJOR_VERSION = 3;
     private static final int MAX_HEADER_BYTES = 1 << 16;
 
-    private static final Pattern ELEMENT_TYPE = compileEntry("descr", "['\"]([<>])f([248])['\"]");
+    private static final Pattern ELEMENT_TYPE = compileEntry("descr", "['\"]([<>|])(f[248]|[iu]1)['\"]");
     private static final Pattern FORTRAN_ORDER = compileEntry("fortran_order", "(True|False)");
     private static final Pattern SHAPE =
             compileEntry("shape", "\\(\\s*(\\d{1,18})L?\\s*,\\s*(\\d{1,18})L?\\s*,?\\s*\\)");
@@ -49,17 +49,28 @@ final class NpyFormat {
                 .decode(file.readHeader(headerOffset, (int) headerBytes))
                 .toString()
                 .strip();
-        Matcher type = findEntry(file, header, ELEMENT_TYPE, "the dtype must be float16, float32 or float64");
+        Matcher type =
+                findEntry(file, header, ELEMENT_TYPE, "the dtype must be float16, float32, float64, int8 or uint8");
         Matcher order = findEntry(file, header, FORTRAN_ORDER, "fortran_order must be True or False");
         Matcher shape = findEntry(file, header, SHAPE, "the shape must be (row count, dimension)");
         return new MatrixLayout(
                 headerOffset + headerBytes,
                 Long.parseLong(shape.group(1)),
                 Long.parseLong(shape.group(2)),
-                ElementType.valueOf("FLOAT" + Integer.parseInt(type.group(2)) * Byte.SIZE),
+                parseElementType(type.group(2)),
                 type.group(1).equals("<") ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN,
                 order.group(1).equals("True") ? Arrangement.COLUMN_MAJOR : Arrangement.ROW_MAJOR,
                 /* endsFile= */ true);
+    }
+
+    private static ElementType parseElementType(String code) {
+        return switch (code) {
+            case "i1" -> ElementType.INT8;
+            case "u1" -> ElementType.UINT8;
+            case "f2" -> ElementType.FLOAT16;
+            case "f4" -> ElementType.FLOAT32;
+            default -> ElementType.FLOAT64;
+        };
     }
 
     private static Pattern compileEntry(String key, String valuePattern) {

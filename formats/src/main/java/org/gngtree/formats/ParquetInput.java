@@ -7,7 +7,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.concurrent.locks.ReentrantLock;
 import org.gngtree.formats.storage.InputFile;
 
-/** Serves Hardwood's range reads.  */
+/** Serves Hardwood's range reads. */
 final class ParquetInput implements dev.hardwood.InputFile {
     private final String location;
     private final SeekableByteChannel channel;

@@ -125,11 +125,8 @@ final class ParquetReader extends RecordReader {
     }
 
     private void openColumns(ParquetFileReader parquet) throws InvalidVectorFileException {
-        // Hardwood 1.0.1 fails on the page header of such a row group.
-        if (parquet.getFileMetaData().rowGroups().stream().anyMatch(group -> group.numRows() == 0)) {
-            throw new InvalidVectorFileException(
-                    location, "has an empty row group among others, which is not supported; rewrite the file");
-        }
+        // Hardwood 1.0.1 fails on the page header of an empty row group, and reads the groups that this list holds.
+        parquet.getFileMetaData().rowGroups().removeIf(group -> group.numRows() == 0);
         List<ColumnSchema> schemas = parquet.getFileSchema().getColumns();
         List<String> names = schemas.stream()
                 .map(schema -> schema.fieldPath().toString().replaceFirst("\\.(list\\.\\w+|bag\\.\\w+|array)$", ""))

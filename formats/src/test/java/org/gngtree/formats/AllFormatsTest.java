@@ -21,8 +21,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the promises that hold in every format. A name that starts with "rows" is written by the test. */
 class AllFormatsTest {
-    private static final Set<String> LABELLED_FILES =
-            Set.of("rows.csv", "rows.tsv", "rows.jsonl", "lists.parquet", "contiguous.hdf5", "chunked-gzip.hdf5");
+    private static final Set<String> LABELLED_FILES = Set.of(
+            "rows.csv",
+            "rows.tsv",
+            "rows.jsonl",
+            "lists.parquet",
+            "empty-groups.parquet",
+            "contiguous.hdf5",
+            "chunked-gzip.hdf5",
+            "checksums.hdf5",
+            "resizable-rows.hdf5");
 
     @TempDir
     Path directory;
@@ -42,7 +50,11 @@ class AllFormatsTest {
                 "fixed-zstd.parquet",
                 "columns-gzip.parquet",
                 "contiguous.hdf5",
-                "chunked-gzip.hdf5"
+                "chunked-gzip.hdf5",
+                "checksums.hdf5",
+                "resizable-rows.hdf5",
+                "empty-groups.parquet",
+                "bytes.npy"
             })
     void sameRowsGiveSameTreeDigest(String name) throws IOException {
         assertThat(computeDigest(name)).isEqualTo(computeDigest("rows.fbin"));
@@ -57,7 +69,10 @@ class AllFormatsTest {
                 "rows.jsonl",
                 "lists.parquet",
                 "contiguous.hdf5",
-                "chunked-gzip.hdf5"
+                "chunked-gzip.hdf5",
+                "checksums.hdf5",
+                "resizable-rows.hdf5",
+                "empty-groups.parquet"
             })
     void readsSelectedChunksWithTheirLabels(String name) throws IOException {
         FileChunks chunks = FileChunks.planChunks(List.of(90L, 0L, 300L), 80).getLast();
@@ -144,6 +159,20 @@ class AllFormatsTest {
             assertThat(cursor.readRows(200, 1, values, 0)).containsExactly("200");
         }
         assertThat(values).startsWith(rows.get(200)).endsWith(200);
+    }
+
+    @Test
+    void refusesHdf5ChunkWithWrongChecksum() throws IOException {
+        byte[] bytes = Files.readAllBytes(getFile("checksums.hdf5"));
+        bytes[bytes.length - 100] ^= 1;
+        Path file = Files.write(directory.resolve("damaged.hdf5"), bytes);
+        assertThatThrownBy(() -> SampleRows.readValues(SampleRows.openFile(file, ReadOptions.DEFAULT)))
+                .hasMessageContainingAll("row 280 ", "Fletcher-32");
+    }
+
+    @Test
+    void refusesHdf5ChunkIndexThatWouldBeMisread() {
+        assertThatThrownBy(() -> openFile("resizable-columns.hdf5")).hasMessageContaining("maxshape=(None, 4)");
     }
 
     @Test

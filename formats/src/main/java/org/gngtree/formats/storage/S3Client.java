@@ -34,7 +34,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * The three read operations of S3, with path-style addresses and signature version 4. It contacts only the configured
- * endpoint: it follows no redirect. A request that fails without a reply or with a 5xx status is repeated.
+ * endpoint: it follows no redirect. A request that fails without a reply or with status 429 or 5xx is repeated.
  */
 final class S3Client {
     static final String URL_PREFIX = "s3://";
@@ -46,6 +46,7 @@ final class S3Client {
             .build();
     private static final long REQUEST_TIMEOUT_SECONDS = 120;
     private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final int TOO_MANY_REQUESTS = 429;
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,64})</Code>");
 
@@ -119,7 +120,7 @@ final class S3Client {
                         return response;
                     }
                     problem = describeFailure(response);
-                    if (response.statusCode() < 500) {
+                    if (response.statusCode() < 500 && response.statusCode() != TOO_MANY_REQUESTS) {
                         break;
                     }
                 } catch (ExecutionException | TimeoutException exception) {
