@@ -43,10 +43,12 @@ final class LogReconciler {
      *
      * @throws IOException if the leader should retry later
      */
-    static void prepareInstallation(RaftServer.Division division, LogPosition snapshot) throws IOException {
+    static void prepareInstallation(RaftServer.Division division, LogPosition snapshot, boolean writePending)
+            throws IOException {
         RaftLog log = division.getRaftLog();
         // An installation discards queued writes, and one during the previous one's reload would be missed.
-        if (log.getFlushIndex() < log.getNextIndex() - 1
+        if (writePending
+                || log.getFlushIndex() < log.getNextIndex() - 1
                 || division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
             throw new IOException(division.getId() + " is not ready for the snapshot at " + snapshot);
         }

@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.util.FileUtils;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -155,6 +156,9 @@ final class MemberStorage {
                     path,
                     layout.getBackupDirectory().resolve(layout.groupDirectory().relativize(path)));
         }
+        // The caller deletes the originals next.
+        DurableFiles.syncTree(layout.getBackupDirectory());
+        DurableFiles.syncPath(layout.getBackupDirectory().resolveSibling("."));
     }
 
     private static List<String> listNames(List<RaftPeerProto> peers) {

@@ -41,6 +41,9 @@ final class MessageGate {
     private volatile LogPosition installedSnapshot = LogPosition.EMPTY;
 
     private volatile RaftServer.@Nullable Division gatedDivision;
+    /** The reply to the latest request that changed the log. Before it, the flush index may cover replaced entries. */
+    private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
     private volatile boolean open;
     private volatile boolean stalled;
 
@@ -109,6 +112,7 @@ final class MessageGate {
     void checkCandidacy(RequestVoteRequestProto request) throws IOException {
         if (!open
                 || stalled
+                || !lastWrite.isDone()
                 || !isCaughtUp()
                 || LogPosition.fromTermIndex(TermIndex.valueOf(request.getCandidateLastEntry()))
                         .isBefore(installedSnapshot)) {
@@ -158,11 +162,19 @@ final class MessageGate {
         messageLock.lock();
         try {
             RaftServer.Division division = checkMessage(request.getServerRequest(), request.getLeaderTerm());
-            return division.getRaftServer().appendEntriesAsync(request).thenApply(reply -> {
+            boolean retransmission = containsLastEntry(division, request);
+            boolean overtakesWrite = retransmission && !lastWrite.isDone();
+            CompletableFuture<AppendEntriesReplyProto> pendingReply =
+                    division.getRaftServer().appendEntriesAsync(request);
+            if (!retransmission && containsLastEntry(division, request)) {
+                lastWrite = pendingReply;
+            }
+            return pendingReply.thenApply(reply -> {
                 // Ratis acknowledges a retransmitted entry before its flush. And a poll that raised the term in the
                 // meantime may have read the log without these entries.
                 if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-                        && (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()
+                        && (overtakesWrite
+                                || reply.getMatchIndex() > division.getRaftLog().getFlushIndex()
                                 || division.getInfo().getCurrentTerm() != request.getLeaderTerm())) {
                     throw new CompletionException(new IOException(name + " cannot acknowledge index "
                             + reply.getMatchIndex() + " in term " + request.getLeaderTerm()));
@@ -184,7 +196,7 @@ final class MessageGate {
                     TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
             raiseTerm(request.getLeaderTerm());
             if (request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
-                LogReconciler.prepareInstallation(division, snapshot);
+                LogReconciler.prepareInstallation(division, snapshot, !lastWrite.isDone());
             }
             InstallSnapshotReplyProto reply = division.getRaftServer()
                     .installSnapshot(LogReconciler.omitUnneededConfiguration(division.getRaftLog(), request));
@@ -216,6 +228,12 @@ final class MessageGate {
                         .setCandidateLastEntry(TermIndex.valueOf(term, 0).toProto())
                         .build());
         synchronizer.syncTermFile();
+    }
+
+    private static boolean containsLastEntry(RaftServer.Division division, AppendEntriesRequestProto request) {
+        return request.getEntriesCount() > 0
+                && division.getRaftLog()
+                        .contains(TermIndex.valueOf(request.getEntriesList().getLast()));
     }
 
     /** Ratis ignores the destination, so it would answer for a member that used to have this address. */

@@ -56,6 +56,7 @@ final class RatisMember implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
+    private final DirectorySynchronizer synchronizer;
     private final MessageGate gate;
     private final StateMachineAdapter adapter;
     private final ClientId clientId = ClientId.randomId();
@@ -76,7 +77,7 @@ final class RatisMember implements Closeable {
             Consumer<Throwable> failureHandler)
             throws IOException {
         StorageLayout layout = StorageLayout.fromOptions(options);
-        DirectorySynchronizer synchronizer = new DirectorySynchronizer(layout);
+        synchronizer = new DirectorySynchronizer(layout);
         groupId = RaftGroupId.valueOf(options.clusterId());
         gate = new MessageGate(
                 options.name(), poll.getMaxTerm(), poll.getBestState().position(), synchronizer, failureHandler);
@@ -126,6 +127,10 @@ final class RatisMember implements Closeable {
 
     RaftServer.Division getDivision() {
         return division;
+    }
+
+    DirectorySynchronizer getSynchronizer() {
+        return synchronizer;
     }
 
     MessageGate getGate() {
@@ -236,7 +241,9 @@ final class RatisMember implements Closeable {
     public void close() throws IOException {
         gate.setOpen(false);
         submitter.shutdown();
-        server.close();
+        try (synchronizer) {
+            server.close();
+        }
     }
 
     private boolean isInConfiguration(RaftPeerId id) {

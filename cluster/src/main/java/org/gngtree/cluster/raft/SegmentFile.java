@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.gngtree.core.io.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,12 @@ record SegmentFile(
         }
         segments.sort(Comparator.comparingLong(SegmentFile::firstIndex));
         return segments;
+    }
+
+    /** Returns whether {@code file} is the segment that Ratis appends to. */
+    static boolean isOpenSegment(Path file) {
+        Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+        return name.matches() && name.group(2) == null;
     }
 
     /** Writes a closed segment that holds only {@code entry}. */

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.DurableFiles;
 
 /**
  * A snapshot of the state machine. It includes the group's configuration, because Ratis stores that without a checksum.

@@ -26,6 +26,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.core.io.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedLog.StateMachine} to Ratis, and stores its snapshots. */

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 

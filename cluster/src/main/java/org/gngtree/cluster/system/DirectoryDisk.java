@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.io.FileByteSource;
 
 /** The production disk: one directory of the local file system. */
@@ -61,9 +62,7 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        DurableFiles.syncPath(directory);
     }
 
     @Override

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.gngtree.cluster.raft.RatisOptions.Member;
+import org.gngtree.core.io.DurableFiles;
 
 /**
  * Real Ratis members on loopback, with faults, and a record of the acknowledged commands.

@@ -10,8 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
-import java.util.stream.Stream;
+import org.gngtree.core.io.DurableFiles;
 
 /** A temporary sibling of the output directory, which becomes the output in one rename or is deleted on close. */
 final class StagingDirectory implements Closeable {
@@ -23,7 +22,7 @@ final class StagingDirectory implements Closeable {
         boolean exists = Files.exists(outputDirectory);
         if (exists
                 && !(Files.isDirectory(outputDirectory)
-                        && listFiles(outputDirectory).isEmpty())) {
+                        && DurableFiles.listDirectory(outputDirectory).isEmpty())) {
             throw new IOException("output " + outputDirectory + " already exists and is not an empty directory");
         }
         this.outputDirectory = exists
@@ -50,27 +49,15 @@ final class StagingDirectory implements Closeable {
 
     /** Renames this directory to the output directory. The rename fails if that has become non-empty. */
     void publish() throws IOException {
-        forceDirectory(path);
+        DurableFiles.syncPath(path);
         Files.move(path, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
-        forceDirectory(path.resolveSibling("."));
-    }
-
-    private static void forceDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
-    }
-
-    private static List<Path> listFiles(Path directory) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.toList();
-        }
+        DurableFiles.syncPath(path.resolveSibling("."));
     }
 
     @Override
     public void close() throws IOException {
         if (Files.exists(path)) {
-            for (Path file : listFiles(path)) {
+            for (Path file : DurableFiles.listDirectory(path)) {
                 Files.delete(file);
             }
             Files.delete(path);

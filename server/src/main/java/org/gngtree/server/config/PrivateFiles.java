@@ -1,13 +1,12 @@
 package org.gngtree.server.config;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import org.gngtree.core.io.DurableFiles;
 
 /** Creates files and directories that only their owner can access and that survive a power loss. */
 public final class PrivateFiles {
@@ -22,7 +21,7 @@ public final class PrivateFiles {
         createDirectories(parent);
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        syncPath(parent);
+        DurableFiles.syncPath(parent);
     }
 
     /** Creates or replaces {@code file} atomically, with mode 0600. */
@@ -36,17 +35,11 @@ public final class PrivateFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             Files.writeString(temporaryFile, text);
-            syncPath(temporaryFile);
+            DurableFiles.syncPath(temporaryFile);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        syncPath(directory);
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        DurableFiles.syncPath(directory);
     }
 }

@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.gngtree.core.io.DurableFiles;
 
 /** The file NAME.jsonl and its predecessors, from NAME.1.jsonl (the newest) on. Not thread-safe. */
 final class RotatingFile {
@@ -35,6 +36,8 @@ final class RotatingFile {
             file.write(lines);
             if (synchronize) {
                 file.getFD().sync();
+                // The file may have been created or rotated since the last synchronized call.
+                DurableFiles.syncPath(directory);
             }
         }
     }

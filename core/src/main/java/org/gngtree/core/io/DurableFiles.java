@@ -1,4 +1,4 @@
-package org.gngtree.cluster.raft;
+package org.gngtree.core.io;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** File operations that survive a power loss once they return. */
-final class DurableFiles {
+public final class DurableFiles {
     private DurableFiles() {}
 
     /** Replaces {@code file} atomically. */
-    static void writeFile(Path file, byte[] content) throws IOException {
+    public static void writeFile(Path file, byte[] content) throws IOException {
         Path temporaryFile = file.resolveSibling("partial-" + file.getFileName());
         Files.write(temporaryFile, content);
         syncPath(temporaryFile);
@@ -23,27 +23,27 @@ final class DurableFiles {
     }
 
     /** Fsyncs a file or a directory. */
-    static void syncPath(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
 
     /** Fsyncs {@code root} and everything below it. */
-    static void syncTree(Path root) throws IOException {
+    public static void syncTree(Path root) throws IOException {
         for (Path path : listTree(root).reversed()) {
             syncPath(path);
         }
     }
 
     /** Returns {@code root} and all paths below it, each directory before its children. */
-    static List<Path> listTree(Path root) throws IOException {
+    public static List<Path> listTree(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {
             return paths.sorted().toList();
         }
     }
 
-    static List<Path> listDirectory(Path directory) throws IOException {
+    public static List<Path> listDirectory(Path directory) throws IOException {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.sorted().toList();
         }

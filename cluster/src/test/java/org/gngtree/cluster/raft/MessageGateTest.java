@@ -1,0 +1,88 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plays two leaders against one real follower. */
+class MessageGateTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private RatisOptions options;
+    private RatisMember follower;
+
+    /** While a truncation is queued behind a stalled flush, the flush index still covers the replaced entries. */
+    @Test
+    void acknowledgesNoRetransmissionBeforeQueuedTruncation(@TempDir Path directory) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(directory, 3);
+                RatisMember member = startFollower(group.createOptions(0))) {
+            assertThat(appendEntries(1, 0, 4)).succeedsWithin(TIMEOUT);
+            CompletableFuture<AppendEntriesReplyProto> replacement;
+            // The log's writer needs this monitor before each flush.
+            synchronized (member.getSynchronizer()) {
+                appendEntries(1, 5, 5);
+                replacement = appendEntries(2, 1, 2);
+                assertThat(appendEntries(2, 1, 2).handle((_, failure) -> failure != null))
+                        .succeedsWithin(TIMEOUT)
+                        .as("the retransmission is refused")
+                        .isEqualTo(true);
+            }
+            assertThat(replacement.join().getMatchIndex()).isEqualTo(2);
+            assertThat(appendEntries(2, 1, 2).join().getMatchIndex()).isEqualTo(2);
+        }
+    }
+
+    private RatisMember startFollower(RatisOptions followerOptions) throws IOException {
+        options = followerOptions;
+        MemberState state = MemberStorage.openStorage(options, false).getState();
+        follower = new RatisMember(
+                options,
+                new PollResult(Map.of(options.name(), state), options.getMemberNames()),
+                new RecordingStateMachine(),
+                name -> options.members().get(options.getMemberNames().indexOf(name)),
+                _ -> {});
+        follower.getGate().setOpen(true);
+        return follower;
+    }
+
+    /** The member with the index {@code term} is the leader, and the entry before {@code firstIndex} has term 1. */
+    private CompletableFuture<AppendEntriesReplyProto> appendEntries(int term, int firstIndex, int lastIndex)
+            throws IOException {
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(
+                                ByteString.copyFromUtf8(options.getMemberNames().get(term)))
+                        .setReplyId(ByteString.copyFromUtf8(options.name()))
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(options.clusterId()))))
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1);
+        if (firstIndex > 0) {
+            request.setPreviousLog(TermIndex.valueOf(1, firstIndex - 1).toProto());
+        }
+        for (int index = firstIndex; index <= lastIndex; index++) {
+            request.addEntries(LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(index)
+                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                            .setClientId(ClientId.emptyClientId().toByteString())
+                            .setLogData(StateMachineAdapter.BARRIER.getContent())));
+        }
+        return follower.getGate().handleAppendRequest(request.build());
+    }
+}
