@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionState {
     /** A block is read whole if at least one in this many of its rows is sampled. */
-    private static final int DENSE_SAMPLE_RATIO = 32;
+    private static final int DENSE_SAMPLE_RATIO = 256;
 
     private final Workspace workspace;
     private final Partition partition;

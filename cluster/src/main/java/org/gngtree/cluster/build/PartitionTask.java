@@ -32,8 +32,8 @@ sealed interface PartitionTask<T> {
     /** Fetches the shared values that the task needs, so that this node can pass them on. */
     void fetchValues(SharedValues values, BuildJob job);
 
-    /** Returns the function that computes the result of a partition index. */
-    IntFunction<T> prepareTask(NodeContext node, Workspace workspace, BuildJob job);
+    /** Returns the function that computes the result of each of {@code partitions}. */
+    IntFunction<T> prepareTask(NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions);
 
     T mergeResults(T first, T second);
 
@@ -53,7 +53,8 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<List<RoundStatistics>> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
+        public IntFunction<List<RoundStatistics>> prepareTask(
+                NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions) {
             List<GngState> decoded = states.stream().map(GngState::fromBytes).toList();
             RowBlock noRows = new RowBlock(workspace.getDimension(), 0);
             return partitionIndex -> {
@@ -99,7 +100,8 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<Census> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
+        public IntFunction<Census> prepareTask(
+                NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions) {
             Level level = workspace.getValues().getLevels(job, levelCount).getLast();
             return index -> {
                 PartitionState state = workspace.getPartitionState(index);
@@ -136,12 +138,11 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<Long> prepareTask(NodeContext node, Workspace workspace, BuildJob job) {
+        public IntFunction<Long> prepareTask(
+                NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions) {
+            workspace.getShuffleStore().planRuns(partitions);
             return index -> pushTargets.isEmpty()
-                    ? workspace
-                            .getShuffleStore()
-                            .getSortedPartition(job, levelCount, index)
-                            .rowChecksum()
+                    ? workspace.getShuffleStore().sortPartition(job, levelCount, index)
                     : RowPush.pushPartition(node, workspace, job, levelCount, index, pushTargets);
         }
 

@@ -49,11 +49,10 @@ final class ReduceTree {
             return task.encodeResult(reduceRemotely(workspace, job, task, request.partitions(), request.height()));
         }
         if (workspace.markStarted()) {
-            // The passes over the input are several times faster from the page cache.
-            node.scheduler().releaseUnusedMemory();
+
             rowExchange.openConnections(workspace);
         }
-        IntFunction<T> function = task.prepareTask(node, workspace, request.job());
+        IntFunction<T> function = task.prepareTask(node, workspace, request.job(), request.partitions());
         Total<T> total = new Total<>(task);
         recorder.recordSpan(
                 request.getOwnerId(),

@@ -1,6 +1,5 @@
 package org.gngtree.cluster.build;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -145,7 +144,13 @@ final class RowExchange {
                 });
         scatter.limitConcurrency(method.equals(PULL_SAMPLE) ? MAX_CALL_COUNT : chooseShardCallCount(workspace))
                 .reportStragglersTo(node.catalogClient()::reportStraggler)
-                .streamReplies(request.partitions(), replies -> replies.forEach(sink));
+                .streamReplies(
+                        request.partitions(),
+                        replies -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+                            // On a virtual thread, this copy would delay the queries that share its carrier.
+                            replies.forEach(sink);
+                            return true;
+                        }));
     }
 
     private int chooseShardCallCount(Workspace workspace) {
@@ -206,14 +211,15 @@ final class RowExchange {
     private ByteBuffer serveSample(Workspace workspace, PullRequest request) {
         List<Map<Integer, RowBlock>> samples = new ArrayList<>();
         int size = Integer.BYTES;
-        while (hasSpaceForMore(request, samples.size(), size)) {
+        while (samples.size() < request.partitions().size()
+                && (samples.isEmpty() || size < node.settings().transferBytes())) {
             Map<Integer, RowBlock> sample = workspace
                     .getPartitionState(request.partitions().get(samples.size()))
                     .getSample(request.job(), request.levelCount());
             samples.add(sample);
             for (int label : request.keys()) {
                 RowBlock rows = sample.get(label);
-                size += rows == null ? 0 : RowSegments.getSize(rows);
+                size += rows == null ? 0 : RowSegments.getSize(rows.getRowCount(), rows.getDimension());
             }
         }
         ByteBuffer reply = Codec.allocateBulk(size).putInt(samples.size());
@@ -221,42 +227,17 @@ final class RowExchange {
             for (int label : request.keys()) {
                 RowBlock rows = sample.get(label);
                 if (rows != null) {
-                    RowSegments.writeSegment(reply, rows, row -> label);
+                    RowSegments.appendSegment(reply, rows, label);
                 }
             }
         }
         return reply;
     }
 
-    private ByteBuffer serveShard(Workspace workspace, PullRequest request) {
-        ShuffleStore store = workspace.getShuffleStore();
-        List<SegmentFile.Location> locations = new ArrayList<>();
-        int size = Integer.BYTES;
-        while (hasSpaceForMore(request, locations.size(), size)) {
-            int partitionIndex = request.partitions().get(locations.size());
-            locations.add(store.getSortedPartition(request.job(), request.levelCount(), partitionIndex)
-                    .segments()
-                    .get(request.keys()[0]));
-            size += locations.getLast().length();
-        }
-        int replySize = size;
-        return node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
-            ByteBuffer reply = Codec.allocateBulk(replySize).putInt(locations.size());
-            for (int index = 0; index < locations.size(); index++) {
-                try {
-                    locations.get(index).readInto(reply);
-                } catch (IOException error) {
-                    store.discardSortedPartition(request.partitions().get(index));
-                    throw error;
-                }
-            }
-            return reply;
-        });
-    }
-
-    private boolean hasSpaceForMore(PullRequest request, int servedCount, int size) {
-        return servedCount < request.partitions().size()
-                && (servedCount == 0 || size < node.settings().transferBytes());
+    private static ByteBuffer serveShard(Workspace workspace, PullRequest request) {
+        return workspace
+                .getShuffleStore()
+                .readShard(request.job(), request.levelCount(), request.partitions(), request.keys()[0]);
     }
 
     /**

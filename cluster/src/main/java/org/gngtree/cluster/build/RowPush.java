@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -39,20 +38,16 @@ final class RowPush {
             int levelCount,
             int partitionIndex,
             List<String> builders) {
-        return workspace.getShuffleStore().useSegments(job, levelCount, partitionIndex, (producer, rowChecksum) -> {
+        return workspace.getShuffleStore().useSortedRows(job, levelCount, List.of(partitionIndex), rows -> {
             Map<String, SortedMap<Integer, byte[]>> segmentsByBuilder = new TreeMap<>();
-            AtomicInteger nextShardIndex = new AtomicInteger();
-            node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
-                producer.emitSegments(segment -> {
-                    int shardIndex = nextShardIndex.getAndIncrement();
-                    byte[] bytes = new byte[segment.remaining()];
-                    segment.get(bytes);
-                    segmentsByBuilder
-                            .computeIfAbsent(builders.get(shardIndex), key -> new TreeMap<>())
-                            .put(shardIndex, bytes);
-                });
-                return true;
-            });
+            for (int shardIndex = 0; shardIndex < builders.size(); shardIndex++) {
+                ByteBuffer segment = rows.getSegment(shardIndex);
+                byte[] bytes = new byte[segment.remaining()];
+                segment.get(bytes);
+                segmentsByBuilder
+                        .computeIfAbsent(builders.get(shardIndex), key -> new TreeMap<>())
+                        .put(shardIndex, bytes);
+            }
             List<Map.Entry<String, SortedMap<Integer, byte[]>>> messages =
                     new ArrayList<>(segmentsByBuilder.entrySet());
             Collections.rotate(messages, partitionIndex);
@@ -68,7 +63,7 @@ final class RowPush {
                                                             message.getKey(),
                                                             PUSH,
                                                             new PushRequest(job, partitionIndex, message.getValue()))));
-            return rowChecksum;
+            return rows.getRowChecksums()[0];
         });
     }
 
@@ -90,7 +85,7 @@ final class RowPush {
     private static boolean tryReadSegment(SegmentFile.Location location, RowSegments.Collector collector) {
         ByteBuffer segment = Codec.allocateBulk(location.length());
         try {
-            location.readInto(segment);
+            location.owner().readSegments(List.of(location), segment);
         } catch (IOException error) {
             return false;
         }

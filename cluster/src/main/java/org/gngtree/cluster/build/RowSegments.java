@@ -1,92 +1,90 @@
 package org.gngtree.cluster.build;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.FloatCodec;
 
-/** The wire form of labelled rows: a {@link RowBlock}, then one int32 label per row. Segments can be concatenated. */
+/**
+ * The wire form of labelled rows of one partition, in little-endian heap buffers. Segments can be concatenated.
+ *
+ * <pre>
+ * int64 base id | int32 row count | for each row: int32 label | int32 id minus base id | float32 values
+ * </pre>
+ */
 final class RowSegments {
+    static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int ROW_PREFIX_BYTES = 2 * Integer.BYTES;
+
     private RowSegments() {}
 
-    static int getSize(RowBlock rows) {
-        return rows.getSerializedSize() + rows.getRowCount() * Integer.BYTES;
+    /** Returns the size of a segment. One without rows has no bytes. */
+    static int getSize(int rowCount, int dimension) {
+        return rowCount == 0 ? 0 : Math.addExact(HEADER_BYTES, Math.multiplyExact(rowCount, getRowSize(dimension)));
     }
 
-    /** Writes one segment to a little-endian buffer. */
-    static void writeSegment(ByteBuffer buffer, RowBlock rows, IntUnaryOperator labelOfRow) {
-        rows.writeTo(buffer);
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            buffer.putInt(labelOfRow.applyAsInt(row));
-        }
+    static int getRowSize(int dimension) {
+        return ROW_PREFIX_BYTES + dimension * Float.BYTES;
     }
 
-    /** Emits one segment per shard, in shard order. The segment of a shard without rows has no bytes. */
-    static void splitByShard(RowBlock rows, int[] labels, SharedValues.ShardMap shardMap, Sink sink)
-            throws IOException {
-        int[] shardByLabel = shardMap.shardByLabel();
-        int[] ends = new int[shardMap.shardCount() + 1];
-        for (int label : labels) {
-            ends[shardByLabel[label] + 1]++;
-        }
-        for (int shard = 0; shard < shardMap.shardCount(); shard++) {
-            ends[shard + 1] += ends[shard];
-        }
-        int[] sortedRows = new int[labels.length];
-        for (int row = 0; row < labels.length; row++) {
-            sortedRows[ends[shardByLabel[labels[row]]]++] = row;
-        }
-        RowBlock segment = new RowBlock(rows.getDimension(), 0);
-        ByteBuffer buffer = ByteBuffer.allocate(0);
-        for (int shard = 0; shard < shardMap.shardCount(); shard++) {
-            int start = shard == 0 ? 0 : ends[shard - 1];
-            segment.clear();
-            for (int index = start; index < ends[shard]; index++) {
-                segment.addRow(rows, sortedRows[index]);
-            }
-            buffer.clear();
-            if (segment.getRowCount() > 0) {
-                if (buffer.capacity() < getSize(segment)) {
-                    buffer = ByteBuffer.allocate(getSize(segment)).order(ByteOrder.LITTLE_ENDIAN);
-                }
-                writeSegment(buffer, segment, index -> labels[sortedRows[start + index]]);
-            }
-            sink.acceptSegment(buffer.flip());
-        }
+    static void writeHeader(ByteBuffer buffer, int offset, long baseId, int rowCount) {
+        buffer.putLong(offset, baseId).putInt(offset + Long.BYTES, rowCount);
     }
 
-    /** Receives a segment in a heap buffer that is valid only during the call. */
-    @FunctionalInterface
-    interface Sink {
-        void acceptSegment(ByteBuffer segment) throws IOException;
+    static void writeRow(ByteBuffer buffer, int offset, long baseId, int label, RowBlock rows, int row) {
+        int dimension = rows.getDimension();
+        buffer.putInt(offset, label).putInt(offset + Integer.BYTES, (int) (rows.getIds()[row] - baseId));
+        FloatCodec.encodeFloats(
+                rows.getValues(),
+                row * dimension,
+                buffer.array(),
+                buffer.arrayOffset() + offset + ROW_PREFIX_BYTES,
+                dimension);
+    }
+
+    /** Appends a segment of at least one row, all with one label. */
+    static void appendSegment(ByteBuffer buffer, RowBlock rows, int label) {
+        long baseId = rows.getIds()[0];
+        int offset = buffer.position();
+        writeHeader(buffer, offset, baseId, rows.getRowCount());
+        offset += HEADER_BYTES;
+        for (int row = 0; row < rows.getRowCount(); row++, offset += getRowSize(rows.getDimension())) {
+            writeRow(buffer, offset, baseId, label, rows, row);
+        }
+        buffer.position(offset);
     }
 
     /** Collects the rows of segments into one block per label. Not thread-safe. */
     static final class Collector {
         private final int[] sortedLabels;
-        private final List<RowBlock> blocks;
-        private final RowBlock scratch;
+        private final RowBlock[] blocks;
+        private final float[] values;
 
         /** Creates a collector that appends the rows of {@code sortedLabels[i]} to {@code blocks.get(i)}. */
         Collector(int[] sortedLabels, List<RowBlock> blocks) {
             this.sortedLabels = sortedLabels;
-            this.blocks = blocks;
-            this.scratch = new RowBlock(blocks.getFirst().getDimension(), 0);
+            this.blocks = blocks.toArray(RowBlock[]::new);
+            this.values = new float[blocks.getFirst().getDimension()];
         }
 
         /** Adds the rows of all remaining segments of {@code buffer}. */
         void addSegments(ByteBuffer buffer) {
             while (buffer.hasRemaining()) {
-                scratch.clear();
-                scratch.addRowsFrom(buffer);
-                for (int row = 0; row < scratch.getRowCount(); row++) {
-                    blocks.get(Arrays.binarySearch(sortedLabels, buffer.getInt()))
-                            .addRow(scratch, row);
-                }
+                long baseId = buffer.getLong();
+                addRows(buffer, baseId, buffer.getInt());
             }
+        }
+
+        private void addRows(ByteBuffer buffer, long baseId, int rowCount) {
+            int offset = buffer.position();
+            for (int row = 0; row < rowCount; row++, offset += getRowSize(values.length)) {
+                FloatCodec.decodeFloats(
+                        buffer.array(), buffer.arrayOffset() + offset + ROW_PREFIX_BYTES, values, 0, values.length);
+                blocks[Arrays.binarySearch(sortedLabels, buffer.getInt(offset))].addRow(
+                        baseId + buffer.getInt(offset + Integer.BYTES), values, 0);
+            }
+            buffer.position(offset);
         }
     }
 }

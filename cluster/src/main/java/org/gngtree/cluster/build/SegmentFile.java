@@ -2,7 +2,6 @@ package org.gngtree.cluster.build;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
@@ -10,74 +9,92 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 
 /** An append-only scratch file of {@link RowSegments}. The checksum of each segment stays in memory. Thread-safe. */
 final class SegmentFile implements AutoCloseable {
-    private final BlobStore.TemporaryFile file;
+    private final Scheduler scheduler;
+    private final TemporaryFile file;
+    private final ByteSource source;
     private final ReentrantLock appendLock = new ReentrantLock();
     private long size;
     private boolean hasFailed;
 
-    SegmentFile(BlobStore.TemporaryFile file) {
-        this.file = file;
+    SegmentFile(Scheduler scheduler, BlobStore store, long expectedBytes) {
+        this.scheduler = scheduler;
+        this.file = store.createTemporaryFile(expectedBytes);
+        try {
+            this.source = scheduler.runWork(Scheduler.WorkClass.DISK, file::openSource);
+        } catch (RuntimeException error) {
+            file.close();
+            throw error;
+        }
     }
 
-    /** Appends the segments that {@code producer} emits, and returns their locations in the same order. */
-    List<Location> appendSegments(Scheduler.WorkClass workClass, Producer producer) {
+    /** Appends the remaining bytes of {@code segments}, and returns their position. */
+    long appendSegments(ByteBuffer segments) {
         appendLock.lock();
         try {
             if (hasFailed) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "an earlier write to the scratch file failed");
             }
+            long position = size;
             hasFailed = true;
-            List<Location> locations = new ArrayList<>();
-            file.writeContents(workClass, output -> {
-                producer.emitSegments(segment -> {
-                    int length = segment.remaining();
-                    output.write(segment.array(), segment.arrayOffset() + segment.position(), length);
-                    locations.add(new Location(this, size, length, computeChecksum(segment)));
-                    size += length;
-                });
-                return true;
-            });
+            size += segments.remaining();
+            file.appendBytes(segments);
             hasFailed = false;
-            return locations;
+            return position;
         } finally {
             appendLock.unlock();
         }
     }
 
-    @Override
-    public void close() {
-        file.close();
+    /**
+     * Appends the verified segments at {@code locations} to {@code destination}, with one read for each sequence of
+     * adjacent ones. Call it from a unit of work.
+     */
+    void readSegments(List<Location> locations, ByteBuffer destination) throws IOException {
+        for (int start = 0, end = 1; start < locations.size(); start = end++) {
+            while (end < locations.size()
+                    && locations.get(end).position() == locations.get(end - 1).getEndPosition()) {
+                end++;
+            }
+            long position = locations.get(start).position();
+            int length = (int) (locations.get(end - 1).getEndPosition() - position);
+            source.readFully(position, destination.slice(destination.position(), length));
+            for (Location location : locations.subList(start, end)) {
+                if (computeChecksum(destination.slice(destination.position(), location.length()))
+                        != location.checksum()) {
+                    throw new CorruptDataException(
+                            "the shuffle segment at position " + location.position() + " fails its checksum");
+                }
+                destination.position(destination.position() + location.length());
+            }
+        }
     }
 
-    private static int computeChecksum(ByteBuffer bytes) {
+    @Override
+    public void close() {
+        try (file) {
+            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                source.close();
+                return true;
+            });
+        }
+    }
+
+    static int computeChecksum(ByteBuffer segment) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
+        checksum.update(segment);
         return (int) checksum.getValue();
     }
 
     /** Where a segment is stored. */
     record Location(SegmentFile owner, long position, int length, int checksum) {
-        /** Appends the verified segment to {@code destination}. Call it from a unit of work. */
-        void readInto(ByteBuffer destination) throws IOException {
-            if (length > 0) {
-                ByteBuffer segment = destination.slice(destination.position(), length);
-                owner.file.readFully(position, segment);
-                if (computeChecksum(segment.flip()) != checksum) {
-                    throw new CorruptDataException(
-                            "the shuffle segment at position " + position + " fails its checksum");
-                }
-                destination.position(destination.position() + length);
-            }
+        long getEndPosition() {
+            return position + length;
         }
-    }
-
-    /** Emits a sequence of segments. */
-    @FunctionalInterface
-    interface Producer {
-        void emitSegments(RowSegments.Sink sink) throws IOException;
     }
 }

@@ -15,7 +15,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
-import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.ShardPlan;
@@ -109,7 +109,7 @@ final class ShardBuilder {
         workspace.getValues().getShardMap(job);
         String name = BlobNames.getShardName(job.buildId(), request.shardIndex());
         long rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
-        try (BlobStore.TemporaryFile file = workspace
+        try (TemporaryFile file = workspace
                 .getStore()
                 .createTemporaryFile(BuildSizing.estimateShardBytes(rowCount, workspace.getDimension()))) {
             List<Subtree> subtrees = buildSubtrees(workspace, request);

@@ -1,113 +1,139 @@
 package org.gngtree.cluster.build;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.shard.RowChecksum;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The scratch files of one build on one worker.
  *
- * <p>A partition is sorted by shard into one file. Builders pull their segments when they have the memory for them, so
- * the shuffle needs no receive buffers at any input size. Under the push plan, one more file holds the segments that
- * have arrived in advance.
+ * <p>Partitions are sorted by shard in runs of about a shard's size, each into one file, so that serving a shard takes one
+ * read per run. Builders pull their segments when they have the memory for them, so the shuffle needs no receive buffers
+ * at any input size. Under the push plan, one more file holds the segments that have arrived in advance.
  */
 final class ShuffleStore {
+    private final NodeContext node;
     private final Workspace workspace;
     private final Semaphore sortPermits;
-    private final Memoizer<Integer, SortedPartition> sortedPartitions = new Memoizer<>();
+
+    /** The run of each planned partition. Guarded by this store. */
+    private final Map<Integer, Run> runs = new HashMap<>();
+
+    private final Memoizer<Run, StoredRun> storedRuns = new Memoizer<>();
     private final Memoizer<Boolean, SegmentFile> inbox = new Memoizer<>();
     private final Map<InboxKey, SegmentFile.Location> inboxLocations = new ConcurrentHashMap<>();
     private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
 
-    ShuffleStore(Workspace workspace, int concurrency) {
+    ShuffleStore(NodeContext node, Workspace workspace) {
+        this.node = node;
         this.workspace = workspace;
-        this.sortPermits = new Semaphore(concurrency, true);
+        this.sortPermits = new Semaphore(node.getTaskSlotCount(), true);
     }
 
-    /** Returns a partition, which is sorted on the first call. */
-    SortedPartition getSortedPartition(BuildJob job, int levelCount, int partitionIndex) {
-        return sortedPartitions.getValue(
-                partitionIndex,
-                () -> useSegments(job, levelCount, partitionIndex, (producer, rowChecksum) -> {
-                    long rowCount = workspace
-                            .getPartitionState(partitionIndex)
-                            .getPartition()
-                            .rowCount();
-                    SegmentFile file = new SegmentFile(workspace
-                            .getStore()
-                            .createTemporaryFile(rowCount * workspace.getDimension() * Float.BYTES));
-                    try {
-                        List<SegmentFile.Location> locations =
-                                file.appendSegments(Scheduler.WorkClass.BACKGROUND, producer);
-                        files.add(file);
-                        workspace.getPartitionState(partitionIndex).clearCaches();
-                        return new SortedPartition(locations, rowChecksum);
-                    } catch (RuntimeException error) {
-                        file.close();
-                        throw error;
-                    }
-                }));
+    /** Divides those of {@code partitions} that have no run among new runs, in turns, so that neighbours sort in parallel. */
+    synchronized void planRuns(List<Integer> partitions) {
+        List<Integer> unplanned =
+                partitions.stream().filter(index -> !runs.containsKey(index)).toList();
+        if (unplanned.isEmpty()) {
+            return;
+        }
+        int maxRowCount = unplanned.stream()
+                .mapToInt(index ->
+                        workspace.getPartitionState(index).getPartition().rowCount())
+                .max()
+                .orElseThrow();
+        long maxMemberCount = Math.max(
+                1, node.settings().maxSubtreeBytes() / ((long) maxRowCount * workspace.getDimension() * Float.BYTES));
+        int runCount = Math.clamp(
+                node.getTaskSlotCount(), (int) Math.ceilDiv(unplanned.size(), maxMemberCount), unplanned.size());
+        for (int first = 0; first < runCount; first++) {
+            Run run = new Run(IntStream.iterate(first, index -> index < unplanned.size(), index -> index + runCount)
+                    .mapToObj(unplanned::get)
+                    .toList());
+            run.partitions().forEach(index -> runs.put(index, run));
+        }
     }
 
-    /** Makes the next request sort the partition again. */
-    void discardSortedPartition(int partitionIndex) {
-        sortedPartitions.removeKeys(index -> index == partitionIndex);
+    /** Sorts the run of a planned partition unless that is done, and returns the partition's row checksum. */
+    long sortPartition(BuildJob job, int levelCount, int partitionIndex) {
+        Run run = getRun(partitionIndex);
+        return storeRun(job, levelCount, run).rowChecksums()[run.partitions().indexOf(partitionIndex)];
     }
 
-    /** Reads a partition into memory, and passes the producer of its segments and its checksum to {@code action}. */
-    <T> T useSegments(
-            BuildJob job, int levelCount, int partitionIndex, BiFunction<SegmentFile.Producer, Long, T> action) {
-        PartitionState state = workspace.getPartitionState(partitionIndex);
-        Partition partition = state.getPartition();
+    /**
+     * Returns a bulk message with a count and the segments of {@code shard} from that many of the first {@code
+     * partitions}. It ends with the segment that exceeds the transfer size.
+     */
+    ByteBuffer readShard(BuildJob job, int levelCount, List<Integer> partitions, int shard) {
+        planRuns(partitions);
+        Map<Run, List<SegmentFile.Location>> locationsByRun = new LinkedHashMap<>();
+        int count = 0;
+        int size = Integer.BYTES;
+        for (;
+                count < partitions.size()
+                        && (count == 0 || size < node.settings().transferBytes());
+                count++) {
+            Run run = getRun(partitions.get(count));
+            int memberCount = run.partitions().size();
+            SegmentFile.Location location = storeRun(job, levelCount, run)
+                    .getLocation(SortedRows.getSegmentIndex(
+                            shard, run.partitions().indexOf(partitions.get(count)), memberCount));
+            locationsByRun.computeIfAbsent(run, key -> new ArrayList<>()).add(location);
+            size += location.length();
+        }
+        return readSegments(locationsByRun, count, size);
+    }
+
+    /** Reads {@code partitions} into memory and passes them to {@code action}. */
+    <T> T useSortedRows(BuildJob job, int levelCount, List<Integer> partitions, Function<SortedRows, T> action) {
+        List<PartitionState> states =
+                partitions.stream().map(workspace::getPartitionState).toList();
         SharedValues.ShardMap shardMap = workspace.getValues().getShardMap(job);
-        int[] labels = state.getLabels(job, levelCount);
-        return Tasks.runWithPermit(sortPermits, () -> {
-            RowBlock rows = new RowBlock(workspace.getDimension(), partition.rowCount());
-            long rowChecksum = state.readRows(reader -> {
-                AtomicLong sum = new AtomicLong();
-                reader.forEachBlock(partition.firstRow(), partition.rowCount(), block -> {
-                    sum.addAndGet(RowChecksum.sumRows(block));
-                    rows.addRows(block);
-                });
-                return sum.get();
-            });
-            return action.apply(sink -> RowSegments.splitByShard(rows, labels, shardMap, sink), rowChecksum);
-        });
+        List<int[]> labels =
+                states.stream().map(state -> state.getLabels(job, levelCount)).toList();
+        return Tasks.runWithPermit(
+                sortPermits,
+                () -> action.apply(
+                        new SortedRows(node.scheduler(), workspace.getDimension(), states, labels, shardMap)));
     }
 
     /** Stores pushed segments of one partition, by shard index. */
     void addToInbox(int partitionIndex, SortedMap<Integer, byte[]> segments) {
-        workspace
-                .getStore()
-                .checkSpace(segments.values().stream()
-                        .mapToLong(segment -> segment.length)
-                        .sum());
+        ByteBuffer bytes = ByteBuffer.allocate(
+                segments.values().stream().mapToInt(segment -> segment.length).sum());
+        segments.values().forEach(bytes::put);
+        workspace.getStore().checkSpace(bytes.capacity());
         SegmentFile file = inbox.getValue(true, () -> {
-            SegmentFile created = new SegmentFile(workspace.getStore().createTemporaryFile(0));
+            SegmentFile created = new SegmentFile(node.scheduler(), workspace.getStore(), 0);
             files.add(created);
             return created;
         });
-        Iterator<SegmentFile.Location> locations = file.appendSegments(Scheduler.WorkClass.DISK, sink -> {
-                    for (byte[] segment : segments.values()) {
-                        sink.acceptSegment(ByteBuffer.wrap(segment));
-                    }
-                })
-                .iterator();
-        segments.keySet()
-                .forEach(shardIndex -> inboxLocations.put(new InboxKey(shardIndex, partitionIndex), locations.next()));
+        long position = file.appendSegments(bytes.flip());
+        for (Map.Entry<Integer, byte[]> entry : segments.entrySet()) {
+            byte[] segment = entry.getValue();
+            inboxLocations.put(
+                    new InboxKey(entry.getKey(), partitionIndex),
+                    new SegmentFile.Location(
+                            file, position, segment.length, SegmentFile.computeChecksum(ByteBuffer.wrap(segment))));
+            position += segment.length;
+        }
     }
 
     SegmentFile.@Nullable Location findInInbox(int shardIndex, int partitionIndex) {
@@ -118,8 +144,72 @@ final class ShuffleStore {
         files.forEach(file -> Tasks.tryAction("Deleting a scratch file", file::close));
     }
 
-    /** The segment of each shard, and the {@link RowChecksum} of the rows as they were read from the chunk. */
-    record SortedPartition(List<SegmentFile.Location> segments, long rowChecksum) {}
+    /** Gives each partition of a run that failed a run of its own, so that a damaged chunk affects no other. */
+    private synchronized void splitRun(Run run) {
+        run.partitions().forEach(index -> runs.put(index, new Run(List.of(index))));
+    }
+
+    private synchronized Run getRun(int partitionIndex) {
+        return Objects.requireNonNull(runs.get(partitionIndex));
+    }
+
+    private StoredRun storeRun(BuildJob job, int levelCount, Run run) {
+        try {
+            return storedRuns.getValue(
+                    run, () -> useSortedRows(job, levelCount, run.partitions(), rows -> writeRun(run, rows)));
+        } catch (RuntimeException error) {
+            splitRun(run);
+            throw error;
+        }
+    }
+
+    private StoredRun writeRun(Run run, SortedRows rows) {
+        int[] checksums = node.scheduler()
+                .runWork(
+                        Scheduler.WorkClass.BACKGROUND,
+                        () -> IntStream.range(0, rows.getOffsets().length - 1)
+                                .map(index -> SegmentFile.computeChecksum(rows.getSegment(index)))
+                                .toArray());
+        SegmentFile file = new SegmentFile(
+                node.scheduler(), workspace.getStore(), rows.getBytes().remaining());
+        try {
+            file.appendSegments(rows.getBytes());
+        } catch (RuntimeException error) {
+            file.close();
+            throw error;
+        }
+        files.add(file);
+        run.partitions().forEach(index -> workspace.getPartitionState(index).clearCaches());
+        return new StoredRun(file, rows.getOffsets(), checksums, rows.getRowChecksums());
+    }
+
+    private ByteBuffer readSegments(Map<Run, List<SegmentFile.Location>> locationsByRun, int partitionCount, int size) {
+        return node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+            ByteBuffer reply = Codec.allocateBulk(size).putInt(partitionCount);
+            for (Map.Entry<Run, List<SegmentFile.Location>> entry : locationsByRun.entrySet()) {
+                try {
+                    entry.getValue().getFirst().owner().readSegments(entry.getValue(), reply);
+                } catch (IOException error) {
+                    // The next request sorts the run again.
+                    storedRuns.removeKeys(entry.getKey()::equals);
+                    throw error;
+                }
+            }
+            return reply;
+        });
+    }
+
+    private record Run(List<Integer> partitions) {}
+
+    private record StoredRun(SegmentFile file, int[] offsets, int[] checksums, long[] rowChecksums) {
+        SegmentFile.Location getLocation(int segmentIndex) {
+            return new SegmentFile.Location(
+                    file,
+                    offsets[segmentIndex],
+                    offsets[segmentIndex + 1] - offsets[segmentIndex],
+                    checksums[segmentIndex]);
+        }
+    }
 
     private record InboxKey(int shardIndex, int partitionIndex) {}
 }

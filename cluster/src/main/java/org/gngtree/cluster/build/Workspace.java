@@ -46,7 +46,7 @@ final class Workspace {
         this.partitions = Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount());
         this.values = new SharedValues(node);
         this.plan = specification.plan();
-        this.shuffleStore = new ShuffleStore(this, node.getTaskSlotCount());
+        this.shuffleStore = new ShuffleStore(node, this);
     }
 
     /** Returns true for the first call only. */

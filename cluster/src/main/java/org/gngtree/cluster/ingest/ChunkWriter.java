@@ -14,6 +14,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.core.shard.RowChecksum;
@@ -59,8 +60,7 @@ public final class ChunkWriter {
                 node.catalogClient().awaitRevision(target.revision()), target.importId());
         Blob blob = Tasks.runWithPermit(memoryPermits, () -> {
             int dimension = openImport.dimension();
-            try (BlobStore.TemporaryFile file =
-                    store.createTemporaryFile((long) target.rowCount() * dimension * Float.BYTES)) {
+            try (TemporaryFile file = store.createTemporaryFile((long) target.rowCount() * dimension * Float.BYTES)) {
                 return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                     float[] values = rows.get();
                     long contentHash = RowChecksum.sumRows(RowBlock.wrap(dimension, 0, values));

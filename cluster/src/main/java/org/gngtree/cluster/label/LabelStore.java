@@ -11,6 +11,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
 
 /** The worker's side of labels: stores and replicates new label files, and reads labels from the local ones. */
 public final class LabelStore {
@@ -43,7 +44,7 @@ public final class LabelStore {
         DatasetCommands.requireOpenImport(node.catalogClient().awaitRevision(request.revision()), request.importId());
         LabelList labels = request.labels();
         Blob blob;
-        try (BlobStore.TemporaryFile file =
+        try (TemporaryFile file =
                 store.createTemporaryFile(labels.text().length + (long) labels.offsets().length * Integer.BYTES)) {
             blob = file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
                 String name = BlobNames.getLabelsName(request.importId(), request.chunkIndex(), labels.computeHash());

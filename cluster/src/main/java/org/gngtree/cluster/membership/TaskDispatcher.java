@@ -43,6 +43,9 @@ public final class TaskDispatcher<R> {
     /** A worker steals only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
     private static final double MAX_WEIGHT_RATIO = 1.12;
 
+    /** A worker gets more tasks than it has memory for, because a task ends with transfers that need none. */
+    private static final int EXTRA_SLOT_COUNT = 1;
+
     private static final int MAX_FAILURE_COUNT = 5;
     private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
 
@@ -132,7 +135,7 @@ public final class TaskDispatcher<R> {
     private WorkerState getWorker(String name) {
         return workers.computeIfAbsent(name, key -> {
             Member member = node.getCatalog().members().get(name);
-            return new WorkerState(name, member == null ? 1 : member.taskSlotCount());
+            return new WorkerState(name, (member == null ? 1 : member.taskSlotCount()) + EXTRA_SLOT_COUNT);
         });
     }
 
@@ -169,9 +172,7 @@ public final class TaskDispatcher<R> {
         if (task == null && allowsStealing) {
             Deque<Task> longest =
                     Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size())).queue;
-            task = !longest.isEmpty() && worker.startedWeight + longest.getLast().weight <= maxWorkerWeight
-                    ? longest.removeLast()
-                    : null;
+            task = !longest.isEmpty() && isWithinLimit(worker, longest.getLast()) ? longest.removeLast() : null;
         }
         if (task == null) {
             return false;
@@ -185,12 +186,19 @@ public final class TaskDispatcher<R> {
     private @Nullable Task pollOrphan(WorkerState worker) {
         for (Iterator<Task> iterator = orphanedTasks.iterator(); iterator.hasNext(); ) {
             Task task = iterator.next();
-            if (!task.triedWorkers.contains(worker.name) || task.triedWorkers.containsAll(availableWorkers)) {
+            boolean isUntried =
+                    !task.triedWorkers.contains(worker.name) || task.triedWorkers.containsAll(availableWorkers);
+            // The limit yields at the end, so that a task always finds a worker.
+            if (isUntried && (isWithinLimit(worker, task) || queuedCount == orphanedTasks.size())) {
                 iterator.remove();
                 return task;
             }
         }
         return null;
+    }
+
+    private boolean isWithinLimit(WorkerState worker, Task task) {
+        return worker.startedWeight + task.weight <= maxWorkerWeight;
     }
 
     private boolean hasFreeSlot(WorkerState worker) {

@@ -17,6 +17,11 @@ public interface Disk {
     /** Opens a file, or throws {@link NoSuchFileException}. */
     ByteSource openFile(String name) throws IOException;
 
+    /** Like {@link #openFile}, for bytes that are read once and should not displace others from the page cache. */
+    default ByteSource openUncached(String name) throws IOException {
+        return openFile(name);
+    }
+
     /** Renames atomically, replacing an existing target. */
     void renameFile(String source, String target) throws IOException;
 

@@ -25,9 +25,6 @@ public interface Scheduler {
     /** Returns cumulative figures, which are used only for reporting. */
     ProcessorUsage getProcessorUsage();
 
-    /** Starts to return unused heap to the operating system, which can then use it to cache files. */
-    void releaseUnusedMemory();
-
     /** Runs {@code task} on a new virtual thread. */
     void startThread(Runnable task);
 
@@ -46,7 +43,7 @@ public interface Scheduler {
     enum WorkClass {
         /** Searching shards: normal priority. */
         QUERY,
-        /** Building, importing, verifying and scrubbing: lowest priority, one thread per core. */
+        /** Building, importing, verifying and scrubbing: lowest priority, one thread more than cores. */
         BACKGROUND,
         /** File reads, writes and fsync that mostly wait for the device: many threads. */
         DISK

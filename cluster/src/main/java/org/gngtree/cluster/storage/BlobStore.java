@@ -1,8 +1,6 @@
 package org.gngtree.cluster.storage;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class BlobStore {
     private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
     private static final String TEMPORARY_PREFIX = "tmp-";
-    private static final int BUFFER_BYTES = 256 << 10;
+    private static final int BUFFER_BYTES = 1 << 20;
 
     private final Disk disk;
     private final Scheduler scheduler;
@@ -98,19 +96,40 @@ public final class BlobStore {
 
     /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged; another format version does not. */
     public <T> T readBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
-        return openBlob(name, workClass, source -> {
-            try (source) {
-                return reader.readFile(source);
+        return useBlob(name, workClass, () -> disk.openFile(name), closeAfter(reader));
+    }
+
+    /** Like {@link #readBlob}, for bulk reads, which bypass the page cache. */
+    public <T> T streamBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
+        return useBlob(name, workClass, () -> disk.openUncached(name), closeAfter(reader));
+    }
+
+    /** Like {@link #streamBlob}, but {@code reader} takes over the open file if it returns normally. Later reads use the page cache. */
+    public <T> T openBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
+        return useBlob(name, workClass, () -> disk.openFile(name), cached -> {
+            try (ByteSource uncached = disk.openUncached(name)) {
+                RedirectedSource source = new RedirectedSource(uncached);
+                T result = reader.readFile(source);
+                source.target = cached;
+                return result;
             }
         });
     }
 
-    /** Like {@link #readBlob}, but {@code reader} takes over the open file if it returns normally. */
-    public <T> T openBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
+    private static <T> FileReader<T> closeAfter(FileReader<T> reader) {
+        return source -> {
+            try (source) {
+                return reader.readFile(source);
+            }
+        };
+    }
+
+    private <T> T useBlob(
+            String name, Scheduler.WorkClass workClass, Scheduler.Work<ByteSource> opener, FileReader<T> reader) {
         return scheduler.runWork(workClass, () -> {
             ByteSource source = null;
             try {
-                source = disk.openFile(name);
+                source = opener.run();
                 return reader.readFile(source);
             } catch (IOException | RuntimeException error) {
                 if (source != null) {
@@ -133,7 +152,7 @@ public final class BlobStore {
     public boolean checkBlob(Blob blob, Scheduler.WorkClass workClass) {
         return Tasks.tryAction(
                 "Checking " + blob.name(),
-                () -> readBlob(blob.name(), workClass, source -> {
+                () -> streamBlob(blob.name(), workClass, source -> {
                     CRC32C checksum = new CRC32C();
                     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, blob.size()));
                     for (long position = 0; position < blob.size(); position += buffer.limit()) {
@@ -155,10 +174,7 @@ public final class BlobStore {
     /** Stores {@code bytes} durably as blob {@code name}. */
     public Blob storeBytes(String name, byte[] bytes) {
         try (TemporaryFile file = createTemporaryFile(bytes.length)) {
-            file.writeContents(Scheduler.WorkClass.DISK, output -> {
-                output.write(bytes);
-                return true;
-            });
+            file.appendBytes(ByteBuffer.wrap(bytes));
             return file.commitAs(name);
         }
     }
@@ -167,7 +183,7 @@ public final class BlobStore {
     public TemporaryFile createTemporaryFile(long expectedBytes) {
         checkSpace(expectedBytes);
         String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
-        return new TemporaryFile(name, scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.createFile(name)));
+        return new TemporaryFile(disk, scheduler, name, this::markIntact);
     }
 
     /** Throws unless {@code expectedBytes} are usable. */
@@ -217,79 +233,26 @@ public final class BlobStore {
         T readFile(ByteSource source) throws IOException;
     }
 
-    /** Writes to a stream that it does not close. */
-    @FunctionalInterface
-    public interface FileWriter<T> {
-        T writeFile(OutputStream output) throws IOException;
-    }
+    private static final class RedirectedSource implements ByteSource {
+        private volatile ByteSource target;
 
-    /** A file that is being written, or scratch data that needs no durability. One thread writes it. */
-    public final class TemporaryFile implements AutoCloseable {
-        private final String temporaryName;
-        private final Disk.WritableFile file;
-        private final CRC32C checksum = new CRC32C();
-        private long size;
-
-        private TemporaryFile(String temporaryName, Disk.WritableFile file) {
-            this.temporaryName = temporaryName;
-            this.file = file;
-        }
-
-        /** Appends what {@code writer} writes. */
-        public <T> T writeContents(Scheduler.WorkClass workClass, FileWriter<T> writer) {
-            return scheduler.runWork(workClass, () -> {
-                OutputStream output = new BufferedOutputStream(new AppendingStream(), BUFFER_BYTES / 4);
-                T result = writer.writeFile(output);
-                output.flush();
-                return result;
-            });
-        }
-
-        /** Fills {@code destination} from {@code position}. Call it from a unit of work. */
-        public void readFully(long position, ByteBuffer destination) throws IOException {
-            try (ByteSource source = disk.openFile(temporaryName)) {
-                source.readFully(position, destination);
-            }
-        }
-
-        /** Returns whether the bytes written so far are those of {@code blob}. */
-        public boolean matchesBlob(Blob blob) {
-            return size == blob.size() && (int) checksum.getValue() == blob.checksum();
-        }
-
-        /** Makes the file durable under {@code name} and returns it with no replicas. */
-        public Blob commitAs(String name) {
-            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-                file.syncContents();
-                disk.renameFile(temporaryName, name);
-                disk.syncDirectory();
-                return true;
-            });
-            markIntact(name, size);
-            return new Blob(name, size, (int) checksum.getValue(), List.of(), 0);
+        RedirectedSource(ByteSource target) {
+            this.target = target;
         }
 
         @Override
-        public void close() {
-            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-                file.close();
-                disk.deleteFile(temporaryName);
-                return true;
-            });
+        public long getSize() throws IOException {
+            return target.getSize();
         }
 
-        private final class AppendingStream extends OutputStream {
-            @Override
-            public void write(int value) throws IOException {
-                write(new byte[] {(byte) value}, 0, 1);
-            }
+        @Override
+        public void readFully(long position, ByteBuffer destination) throws IOException {
+            target.readFully(position, destination);
+        }
 
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-                file.appendBytes(ByteBuffer.wrap(bytes, offset, length));
-                checksum.update(bytes, offset, length);
-                size += length;
-            }
+        @Override
+        public void close() throws IOException {
+            target.close();
         }
     }
 }

@@ -80,15 +80,12 @@ public final class BlobTransfer {
     }
 
     private boolean copyToStore(Blob blob, String source) {
-        try (BlobStore.TemporaryFile file = store.createTemporaryFile(blob.size())) {
+        try (TemporaryFile file = store.createTemporaryFile(blob.size())) {
             streamPieces(
                     blob,
                     node.settings().transferBytes(),
                     (position, length) -> readPiece(source, blob, position, length),
-                    piece -> file.writeContents(Scheduler.WorkClass.DISK, output -> {
-                        output.write(piece.array(), piece.arrayOffset(), piece.limit());
-                        return true;
-                    }));
+                    file::appendBytes);
             if (!file.matchesBlob(blob)) {
                 throw reportCorruptSource(blob, source);
             }
@@ -146,7 +143,7 @@ public final class BlobTransfer {
     }
 
     private ByteBuffer readLocalPiece(ReadRequest request) {
-        return store.readBlob(request.name(), Scheduler.WorkClass.DISK, source -> {
+        return store.streamBlob(request.name(), Scheduler.WorkClass.DISK, source -> {
             ByteBuffer piece = Codec.allocateBulk(request.length());
             source.readFully(request.position(), piece);
             return piece;

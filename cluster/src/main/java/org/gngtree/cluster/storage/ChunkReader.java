@@ -29,7 +29,7 @@ public final class ChunkReader {
 
     /** Runs {@code action} on {@code chunk} as background work. */
     public static <T> T readChunk(BlobStore store, Chunk chunk, int dimension, Action<T> action) {
-        return store.readBlob(
+        return store.streamBlob(
                 chunk.blobName(),
                 Scheduler.WorkClass.BACKGROUND,
                 source -> action.readRows(new ChunkReader(ChunkFile.open(source, chunk.blobName()), chunk, dimension)));

@@ -2,7 +2,6 @@ package org.gngtree.cluster.system;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
@@ -18,27 +18,32 @@ import org.gngtree.core.io.FileByteSource;
 
 /** The production disk: one directory of the local file system. */
 public final class DirectoryDisk implements Disk {
-    /** The JDK copies a heap buffer into a direct buffer of the same size, which it then caches for the thread. */
-    private static final int MAX_WRITE_BYTES = 256 << 10;
 
     private final Path directory;
     private final FileStore fileStore;
+    private final long blockBytes;
 
     /** Uses {@code directory}, which must exist. */
     public DirectoryDisk(Path directory) throws IOException {
         this.directory = directory.toRealPath();
         this.fileStore = Files.getFileStore(directory);
+        this.blockBytes = fileStore.getBlockSize();
     }
 
     @Override
     public WritableFile createFile(String name) throws IOException {
-        return new ChannelFile(
-                FileChannel.open(resolveFile(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+        return new AppendableFile(resolveFile(name), blockBytes);
     }
 
     @Override
     public ByteSource openFile(String name) throws IOException {
         return FileByteSource.open(resolveFile(name));
+    }
+
+    @Override
+    public ByteSource openUncached(String name) throws IOException {
+        Optional<DirectChannel> channel = DirectChannel.tryOpen(resolveFile(name), StandardOpenOption.READ, blockBytes);
+        return channel.isPresent() ? channel.get() : openFile(name);
     }
 
     @Override
@@ -76,26 +81,5 @@ public final class DirectoryDisk implements Disk {
             throw new IOException("file name '%s' is not an entry of directory %s".formatted(name, directory));
         }
         return file;
-    }
-
-    private record ChannelFile(FileChannel channel) implements WritableFile {
-        @Override
-        public void appendBytes(ByteBuffer source) throws IOException {
-            while (source.hasRemaining()) {
-                ByteBuffer slice = source.slice(source.position(), Math.min(source.remaining(), MAX_WRITE_BYTES));
-                source.position(source.position() + channel.write(slice));
-            }
-        }
-
-        /** Uses fdatasync, which also persists the file size. */
-        @Override
-        public void syncContents() throws IOException {
-            channel.force(false);
-        }
-
-        @Override
-        public void close() throws IOException {
-            channel.close();
-        }
     }
 }

@@ -41,8 +41,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     public SystemScheduler() {
         ThreadFactory backgroundThreads = createThreadFactory("background");
+        // The extra thread computes while another waits for a direct read or write.
         backgroundPool = Executors.newFixedThreadPool(
-                coreCount,
+                coreCount + 1,
                 task -> backgroundThreads.newThread(() -> {
                     ThreadPriority.minimizePriority();
                     task.run();
@@ -80,12 +81,6 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         idleSeconds += load >= 0 ? (1 - load) * (nanoTime - usageNanoTime) / 1e9 : 0;
         usageNanoTime = nanoTime;
         return new ProcessorUsage(system.getProcessCpuTime() / 1e9, idleSeconds);
-    }
-
-    /** The launcher makes an explicit collection concurrent, and has the heap shrink at its end. */
-    @Override
-    public void releaseUnusedMemory() {
-        diskPool.execute(System::gc);
     }
 
     @Override

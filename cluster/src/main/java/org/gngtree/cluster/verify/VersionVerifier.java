@@ -168,7 +168,7 @@ public final class VersionVerifier {
     private StringList checkLocalShards(ShardRequest request) {
         Manifest manifest = manifests.loadManifest(request.manifest()).manifest();
         return new StringList(collectInParallel(request.shardNames(), name -> {
-            List<String> problems = store.readBlob(
+            List<String> problems = store.streamBlob(
                     name,
                     Scheduler.WorkClass.BACKGROUND,
                     source -> ShardVerifier.verify(manifest, BlobNames.getShardIndex(name), source, name));

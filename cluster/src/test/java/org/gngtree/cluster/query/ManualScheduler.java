@@ -46,9 +46,6 @@ final class ManualScheduler implements Scheduler {
     }
 
     @Override
-    public void releaseUnusedMemory() {}
-
-    @Override
     public void startThread(Runnable task) {
         task.run();
     }

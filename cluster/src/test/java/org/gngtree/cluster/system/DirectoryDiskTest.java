@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +45,31 @@ class DirectoryDiskTest {
         assertThat(disk.listFiles()).isEmpty();
     }
 
+    /** Appends and reads start and end at random offsets within blocks, on both sides of the direct I/O buffer size. */
+    @Test
+    void readsUncachedWhatAppendsOfAnySizeWrote() throws IOException {
+        Disk disk = new DirectoryDisk(directory);
+        Random random = new Random(2);
+        byte[] contents = new byte[9_000_001];
+        random.nextBytes(contents);
+        try (Disk.WritableFile file = disk.createFile("file");
+                ByteSource source = disk.openUncached("file")) {
+            for (int size = 0; size < contents.length; ) {
+                int length = Math.min(contents.length - size, 1 + random.nextInt(1 << random.nextInt(1, 22)));
+                file.appendBytes(ByteBuffer.wrap(contents, size, length));
+                size += length;
+                int position = random.nextInt(size);
+                ByteBuffer actual = ByteBuffer.allocate(size - position);
+                source.readFully(position, actual);
+                assertThat(actual.flip()).isEqualTo(ByteBuffer.wrap(contents, position, size - position));
+            }
+            assertThat(source.getSize()).isEqualTo(contents.length);
+            assertThatThrownBy(() -> source.readFully(contents.length - 1, ByteBuffer.allocate(2)))
+                    .isInstanceOf(CorruptDataException.class);
+        }
+        assertThat(directory.resolve("file")).hasBinaryContent(contents);
+    }
+
     @Test
     void refusesInvalidFileOperations() throws IOException {
         Disk disk = new DirectoryDisk(directory);
@@ -51,6 +77,7 @@ class DirectoryDiskTest {
 
         assertThatThrownBy(() -> disk.createFile("existing")).isInstanceOf(FileAlreadyExistsException.class);
         assertThatThrownBy(() -> disk.openFile("missing")).isInstanceOf(NoSuchFileException.class);
+        assertThatThrownBy(() -> disk.openUncached("missing")).isInstanceOf(NoSuchFileException.class);
         assertThatThrownBy(() -> disk.openFile("../outside")).hasMessageContaining("is not an entry of directory");
     }
 }

@@ -122,8 +122,7 @@ public final class SimulatedProcess implements Scheduler {
         return new ProcessorUsage(0, 0);
     }
 
-    @Override
-    public void releaseUnusedMemory() {}
+    
 
     @Override
     public void startThread(Runnable task) {
