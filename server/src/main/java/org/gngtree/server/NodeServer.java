@@ -19,6 +19,7 @@ import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.cluster.system.TransportOptions;
+import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.formats.storage.AllowedSources;
@@ -165,6 +166,7 @@ public final class NodeServer {
             ShardSearcher.warmUp();
             QueryWarmUp.warmUpEncoding();
             Kernels.warmUp();
+            RowPacker.warmUp();
             return true;
         });
     }

@@ -6,6 +6,10 @@ import java.util.function.Consumer;
 
 /** Little-endian buffers and bulk transfers that advance the position. */
 public final class Buffers {
+    public static final int MAX_VARINT_SIZE = 10;
+
+    private static final int BITS_PER_VARINT_BYTE = 7;
+
     private Buffers() {}
 
     /** Returns the {@code size} bytes that {@code writer} writes. */
@@ -37,6 +41,26 @@ public final class Buffers {
                     + ", but this release reads version " + version);
         }
         return buffer;
+    }
+
+    /** Writes an unsigned LEB128 integer. */
+    public static void putVarint(ByteBuffer buffer, long value) {
+        long rest = value;
+        for (; rest >>> BITS_PER_VARINT_BYTE != 0; rest >>>= BITS_PER_VARINT_BYTE) {
+            buffer.put((byte) (rest | 0x80));
+        }
+        buffer.put((byte) rest);
+    }
+
+    public static long getVarint(ByteBuffer buffer) {
+        long value = 0;
+        for (int shift = 0; ; shift += BITS_PER_VARINT_BYTE) {
+            byte next = buffer.get();
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
     }
 
     public static void putFloats(ByteBuffer buffer, float[] values) {

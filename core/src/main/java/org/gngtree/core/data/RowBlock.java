@@ -74,6 +74,13 @@ public final class RowBlock {
         rowCount += source.rowCount;
     }
 
+    /** Appends {@code addedCount} rows whose ids and values the caller must set, and returns the index of the first. */
+    public int reserveRows(int addedCount) {
+        ensureCapacity(rowCount + addedCount);
+        rowCount += addedCount;
+        return rowCount - addedCount;
+    }
+
     /** Removes all rows and keeps the capacity. */
     public void clear() {
         rowCount = 0;

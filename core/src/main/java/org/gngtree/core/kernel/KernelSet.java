@@ -41,6 +41,12 @@ interface KernelSet {
      */
     long hashRow(float[] values, int offset, int dimension);
 
+    /** See {@link PlanePacking#packPlanes}. */
+    boolean packPlanes(float[] values, int offset, int planeLength, int base, int[] words, int[] highBits);
+
+    /** See {@link PlanePacking#unpackPlanes}. */
+    void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset);
+
     /** See {@link Kernels#swapRows}. */
     void swapRows(float[] values, int firstOffset, int secondOffset, int dimension);
 }

@@ -122,6 +122,47 @@ final class ScalarKernels implements KernelSet {
     }
 
     @Override
+    public boolean packPlanes(float[] values, int offset, int planeLength, int base, int[] words, int[] highBits) {
+        return packPlanesFrom(0, values, offset, planeLength, base, words, highBits);
+    }
+
+    static boolean packPlanesFrom(
+            int firstColumn, float[] values, int offset, int planeLength, int base, int[] words, int[] highBits) {
+        int lostBits = 0;
+        for (int column = firstColumn; column < planeLength; column++) {
+            int lastWord = PlanePacking.toWord(values[offset + PlanePacking.LAST_PLANE * planeLength + column], base);
+            int allBits = lastWord;
+            for (int plane = 0; plane < PlanePacking.LAST_PLANE; plane++) {
+                int index = plane * planeLength + column;
+                int word = PlanePacking.toWord(values[offset + index], base);
+                allBits |= word;
+                words[index] = (word << PlanePacking.SPARE_BITS) | (lastWord & PlanePacking.SPARE_MASK);
+                lastWord >>>= PlanePacking.SPARE_BITS;
+            }
+            highBits[column] = allBits >>> PlanePacking.LOW_BITS;
+            lostBits |= highBits[column];
+        }
+        return lostBits != 0;
+    }
+
+    @Override
+    public void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset) {
+        unpackPlanesFrom(0, words, planeLength, base, values, offset);
+    }
+
+    static void unpackPlanesFrom(int firstColumn, int[] words, int planeLength, int base, float[] values, int offset) {
+        for (int column = firstColumn; column < planeLength; column++) {
+            int lastWord = 0;
+            for (int plane = PlanePacking.LAST_PLANE - 1; plane >= 0; plane--) {
+                int index = plane * planeLength + column;
+                values[offset + index] = PlanePacking.toValue(words[index] >>> PlanePacking.SPARE_BITS, base);
+                lastWord = (lastWord << PlanePacking.SPARE_BITS) | (words[index] & PlanePacking.SPARE_MASK);
+            }
+            values[offset + PlanePacking.LAST_PLANE * planeLength + column] = PlanePacking.toValue(lastWord, base);
+        }
+    }
+
+    @Override
     public void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
         swapRowsFrom(0, values, firstOffset, secondOffset, dimension);
     }

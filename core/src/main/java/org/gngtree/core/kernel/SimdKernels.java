@@ -223,6 +223,65 @@ final class SimdKernels implements KernelSet {
     }
 
     @Override
+    public boolean packPlanes(float[] values, int offset, int planeLength, int base, int[] words, int[] highBits) {
+        int vectorEnd = INTS.loopBound(planeLength);
+        IntVector lostBits = IntVector.zero(INTS);
+        for (int column = 0; column < vectorEnd; column += LANE_COUNT) {
+            IntVector lastWords = FloatVector.fromArray(
+                            FLOATS, values, offset + PlanePacking.LAST_PLANE * planeLength + column)
+                    .reinterpretAsInts()
+                    .lanewise(VectorOperators.ROL, 1)
+                    .sub(base);
+            IntVector allBits = lastWords;
+            for (int plane = 0; plane < PlanePacking.LAST_PLANE; plane++) {
+                int index = plane * planeLength + column;
+                IntVector planeWords = FloatVector.fromArray(FLOATS, values, offset + index)
+                        .reinterpretAsInts()
+                        .lanewise(VectorOperators.ROL, 1)
+                        .sub(base);
+                allBits = allBits.or(planeWords);
+                planeWords
+                        .lanewise(VectorOperators.LSHL, PlanePacking.SPARE_BITS)
+                        .or(lastWords.and(PlanePacking.SPARE_MASK))
+                        .intoArray(words, index);
+                lastWords = lastWords.lanewise(VectorOperators.LSHR, PlanePacking.SPARE_BITS);
+            }
+            allBits = allBits.lanewise(VectorOperators.LSHR, PlanePacking.LOW_BITS);
+            allBits.intoArray(highBits, column);
+            lostBits = lostBits.or(allBits);
+        }
+        boolean hasLostBits = lostBits.reduceLanes(VectorOperators.MAX) != 0;
+        return ScalarKernels.packPlanesFrom(vectorEnd, values, offset, planeLength, base, words, highBits)
+                || hasLostBits;
+    }
+
+    @Override
+    public void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset) {
+        int vectorEnd = INTS.loopBound(planeLength);
+        for (int column = 0; column < vectorEnd; column += LANE_COUNT) {
+            IntVector lastWords = IntVector.zero(INTS);
+            for (int plane = PlanePacking.LAST_PLANE - 1; plane >= 0; plane--) {
+                int index = plane * planeLength + column;
+                IntVector packed = IntVector.fromArray(INTS, words, index);
+                packed.lanewise(VectorOperators.LSHR, PlanePacking.SPARE_BITS)
+                        .add(base)
+                        .lanewise(VectorOperators.ROR, 1)
+                        .reinterpretAsFloats()
+                        .intoArray(values, offset + index);
+                lastWords = lastWords
+                        .lanewise(VectorOperators.LSHL, PlanePacking.SPARE_BITS)
+                        .or(packed.and(PlanePacking.SPARE_MASK));
+            }
+            lastWords
+                    .add(base)
+                    .lanewise(VectorOperators.ROR, 1)
+                    .reinterpretAsFloats()
+                    .intoArray(values, offset + PlanePacking.LAST_PLANE * planeLength + column);
+        }
+        ScalarKernels.unpackPlanesFrom(vectorEnd, words, planeLength, base, values, offset);
+    }
+
+    @Override
     public void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
         int vectorEnd = FLOATS.loopBound(dimension);
         for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {

@@ -7,8 +7,6 @@ import org.gngtree.core.gng.NodeSpec;
 /** The row count and id range of each child of one {@link Level}, over some of the rows. Immutable outside this package. */
 public final class Census {
     private static final int VERSION_INITIAL = 1;
-    private static final int BITS_PER_VARINT_BYTE = 7;
-    private static final int MAX_VARINT_SIZE = 10;
 
     private final int firstLabel;
     private final long[] rowCounts;
@@ -64,14 +62,14 @@ public final class Census {
      * the distance from the previous such child, the row count, the minimum id, and the maximum minus the minimum id.
      */
     public byte[] toBytes() {
-        ByteBuffer entries = ByteBuffer.allocate(4 * MAX_VARINT_SIZE * rowCounts.length);
+        ByteBuffer entries = ByteBuffer.allocate(4 * Buffers.MAX_VARINT_SIZE * rowCounts.length);
         int previousChild = 0;
         for (int child = 0; child < rowCounts.length; child++) {
             if (rowCounts[child] > 0) {
-                putVarint(entries, child - previousChild);
-                putVarint(entries, rowCounts[child]);
-                putVarint(entries, minIds[child]);
-                putVarint(entries, maxIds[child] - minIds[child]);
+                Buffers.putVarint(entries, child - previousChild);
+                Buffers.putVarint(entries, rowCounts[child]);
+                Buffers.putVarint(entries, minIds[child]);
+                Buffers.putVarint(entries, maxIds[child] - minIds[child]);
                 previousChild = child;
             }
         }
@@ -86,30 +84,11 @@ public final class Census {
         Census census = new Census(buffer.getInt(), buffer.getInt());
         int child = 0;
         while (buffer.hasRemaining()) {
-            child += (int) getVarint(buffer);
-            long rowCount = getVarint(buffer);
-            long minId = getVarint(buffer);
-            census.addRows(child, rowCount, minId, minId + getVarint(buffer));
+            child += (int) Buffers.getVarint(buffer);
+            long rowCount = Buffers.getVarint(buffer);
+            long minId = Buffers.getVarint(buffer);
+            census.addRows(child, rowCount, minId, minId + Buffers.getVarint(buffer));
         }
         return census;
-    }
-
-    private static void putVarint(ByteBuffer buffer, long value) {
-        long rest = value;
-        for (; rest >>> BITS_PER_VARINT_BYTE != 0; rest >>>= BITS_PER_VARINT_BYTE) {
-            buffer.put((byte) (rest | 0x80));
-        }
-        buffer.put((byte) rest);
-    }
-
-    private static long getVarint(ByteBuffer buffer) {
-        long value = 0;
-        for (int shift = 0; ; shift += BITS_PER_VARINT_BYTE) {
-            byte next = buffer.get();
-            value |= (next & 0x7FL) << shift;
-            if (next >= 0) {
-                return value;
-            }
-        }
     }
 }

@@ -79,6 +79,27 @@ class SimdKernelsTest {
         return new Object[] {sums, hashes, values, lower, upper};
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void packedPlanesAreEqual(InputKind kind) {
+        for (int planeLength : DIMENSIONS) {
+            float[] values =
+                    kind.generateValues(new SplittableRandom(planeLength), PlanePacking.PLANE_COUNT, planeLength);
+            assertThat(packAndUnpackPlanes(simd, values, planeLength))
+                    .isEqualTo(packAndUnpackPlanes(scalar, values, planeLength));
+        }
+    }
+
+    private static Object[] packAndUnpackPlanes(KernelSet kernels, float[] values, int planeLength) {
+        int base = PlanePacking.toWord(0x1p-10f, 0);
+        int[] words = new int[values.length];
+        int[] highBits = new int[planeLength];
+        float[] unpacked = new float[values.length];
+        boolean hasLostBits = kernels.packPlanes(values, 0, planeLength, base, words, highBits);
+        kernels.unpackPlanes(words, planeLength, base, unpacked, 0);
+        return new Object[] {hasLostBits, words, highBits, unpacked};
+    }
+
     @Test
     void residualsAreRoundedAndSaturate() {
         float[] row = {0.4f, -2.6f, 70_000, -70_000, -1e8f, Float.MAX_VALUE, -Float.MAX_VALUE};
