@@ -100,6 +100,9 @@ public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/scan}: answers by a full scan of the version's input, without the index. */
     Answer runScan(String dataset, QueryRequest request);
 
+    /** {@code POST /v1/datasets/{name}/scan-batch}: answers all queries in one pass over the version's input. */
+    List<Answer> runScanBatch(String dataset, QueryBatchRequest request);
+
     /** {@code POST /v1/datasets/{name}/verify[?version=V]}: rereads every shard and the input. */
     VerifyReport verifyVersion(String dataset, @Nullable Long version);
 

@@ -1,5 +1,7 @@
 package org.gngtree.api;
 
+import java.util.List;
+
 /**
  * The work behind one answer.
  *
@@ -8,7 +10,8 @@ package org.gngtree.api;
  * @param comparedRowCount the rows that the codes did not exclude, which were read and compared exactly
  * @param readCount the reads of rows from shard files
  * @param shardCount the shards that were searched
- * @param workerCount the workers whose replies make up the answer
+ * @param workerCount the workers that are the preferred replicas of those shards
+ * @param steps the rounds of calls, which all queries of a batch share
  */
 public record Explanation(
         long prunedRowCount,
@@ -16,4 +19,15 @@ public record Explanation(
         long comparedRowCount,
         long readCount,
         int shardCount,
-        int workerCount) {}
+        int workerCount,
+        List<Step> steps) {
+
+    /**
+     * One round of calls.
+     *
+     * @param name {@code seed}, {@code search} or {@code large}
+     * @param callCount the calls that the receiving node started, hedged and failed ones included
+     * @param workerSeconds the longest time from the arrival of a call at a worker to the end of its search
+     */
+    public record Step(String name, double seconds, int callCount, double workerSeconds) {}
+}

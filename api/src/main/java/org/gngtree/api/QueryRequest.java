@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit radius and box only: return just this many hits, those with the smallest ids
  * @param timeoutSeconds the time after which the query fails and its work is cancelled; at most and by default 30
  * @param explain whether the answer includes an {@link Explanation}
+ * @param plan how the query reaches the workers; a batch follows the plan of its first query
  */
 public record QueryRequest(
         @Nullable String type,
@@ -26,30 +27,56 @@ public record QueryRequest(
         @Nullable Long afterId,
         @Nullable Integer limit,
         @Nullable Double timeoutSeconds,
-        @Nullable Boolean explain) {
+        @Nullable Boolean explain,
+        @Nullable QueryPlan plan) {
 
     public static QueryRequest createKnn(float[] vector, int k) {
-        return new QueryRequest("knn", toDoubles(vector), k, null, null, null, null, null, null, null, null, null);
+        return new QueryRequest(
+                "knn", toDoubles(vector), k, null, null, null, null, null, null, null, null, null, null);
     }
 
     public static QueryRequest createRadius(float[] vector, double radius) {
         return new QueryRequest(
-                "radius", toDoubles(vector), null, radius, null, null, null, null, null, null, null, null);
+                "radius", toDoubles(vector), null, radius, null, null, null, null, null, null, null, null, null);
     }
 
     public static QueryRequest createBox(float[] lower, float[] upper) {
         return new QueryRequest(
-                "box", null, null, null, toDoubles(lower), toDoubles(upper), null, null, null, null, null, null);
+                "box", null, null, null, toDoubles(lower), toDoubles(upper), null, null, null, null, null, null, null);
     }
 
     public QueryRequest withVersion(@Nullable Long newVersion) {
         return new QueryRequest(
-                type, vector, k, radius, lower, upper, newVersion, minVersion, afterId, limit, timeoutSeconds, explain);
+                type,
+                vector,
+                k,
+                radius,
+                lower,
+                upper,
+                newVersion,
+                minVersion,
+                afterId,
+                limit,
+                timeoutSeconds,
+                explain,
+                plan);
     }
 
     public QueryRequest withMinVersion(@Nullable Long newMinVersion) {
         return new QueryRequest(
-                type, vector, k, radius, lower, upper, version, newMinVersion, afterId, limit, timeoutSeconds, explain);
+                type,
+                vector,
+                k,
+                radius,
+                lower,
+                upper,
+                version,
+                newMinVersion,
+                afterId,
+                limit,
+                timeoutSeconds,
+                explain,
+                plan);
     }
 
     public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
@@ -65,17 +92,47 @@ public record QueryRequest(
                 newAfterId,
                 newLimit,
                 timeoutSeconds,
-                explain);
+                explain,
+                plan);
     }
 
     public QueryRequest withTimeout(@Nullable Double newTimeoutSeconds) {
         return new QueryRequest(
-                type, vector, k, radius, lower, upper, version, minVersion, afterId, limit, newTimeoutSeconds, explain);
+                type,
+                vector,
+                k,
+                radius,
+                lower,
+                upper,
+                version,
+                minVersion,
+                afterId,
+                limit,
+                newTimeoutSeconds,
+                explain,
+                plan);
     }
 
     public QueryRequest withExplain() {
         return new QueryRequest(
-                type, vector, k, radius, lower, upper, version, minVersion, afterId, limit, timeoutSeconds, true);
+                type, vector, k, radius, lower, upper, version, minVersion, afterId, limit, timeoutSeconds, true, plan);
+    }
+
+    public QueryRequest withPlan(@Nullable QueryPlan newPlan) {
+        return new QueryRequest(
+                type,
+                vector,
+                k,
+                radius,
+                lower,
+                upper,
+                version,
+                minVersion,
+                afterId,
+                limit,
+                timeoutSeconds,
+                explain,
+                newPlan);
     }
 
     private static double[] toDoubles(float[] values) {

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.benchmarks.load.ArrivalSchedule;
 import org.gngtree.benchmarks.load.LoadContext;
 import org.gngtree.benchmarks.load.LoadProfile;
@@ -42,10 +43,16 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     private double warmUpSeconds = 10;
 
     @Option(names = "--calibration-threads", description = "Concurrent queries while radius and box queries are sized.")
-    private int calibrationThreadCount = 8;
+    private int calibrationThreadCount = 16;
 
     @Option(names = "--check-count", description = "Answers to compare with a full scan after the last window.")
     private int checkCount = 9;
+
+    @Option(names = "--explain", description = "Ask for explanations, and report where the queries spend their time.")
+    private boolean explain;
+
+    @Option(names = "--query-plan", paramLabel = "JSON", description = "Plan of the queries, as in the HTTP API.")
+    private @Nullable String queryPlanJson;
 
     @Option(names = "--query-log", description = "File for one JSON line per query.")
     private @Nullable Path queryLog;
@@ -82,6 +89,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
 
     private BenchmarkReport runBenchmark(Writer logWriter) throws IOException, InterruptedException {
         LoadProfile profile = load.createProfile();
+        QueryPlan plan = getQueryPlan();
         ClusterApi api = connection.createControlClient();
         DatasetStatus status = api.getDataset(dataset.getName());
         List<String> endpoints = connection.selectQueryEndpoints(api);
@@ -98,6 +106,10 @@ abstract class BenchmarkCommand implements Callable<Integer> {
         double calibrationSeconds = (System.nanoTime() - calibrationStartNanos) / 1e9;
 
         OpenLoopRunner runner = OpenLoopRunner.startLoad(context, schedule);
+        runner.setPlan(plan);
+        if (explain) {
+            runner.enableExplanations();
+        }
         measureWindow("warm_up", warmUpSeconds, runner);
         List<Window> windows = measureWindows(api, status.name(), runner);
         List<QueryOutcome> outcomes = runner.finishLoad();
@@ -119,7 +131,12 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                         schedule.getReusedRangeQueryCount(),
                         windowReports,
                         answerCheck,
+                        null,
                         null));
+    }
+
+    final @Nullable QueryPlan getQueryPlan() {
+        return queryPlanJson == null ? null : ApiJson.MAPPER.readValue(queryPlanJson, QueryPlan.class);
     }
 
     static Window measureWindow(String name, double seconds, OpenLoopRunner runner) throws InterruptedException {

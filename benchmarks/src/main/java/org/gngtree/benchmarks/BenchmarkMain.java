@@ -17,7 +17,13 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         scope = ScopeType.INHERIT,
-        subcommands = {LoadCommand.class, RebuildCommand.class})
+        subcommands = {
+            LoadCommand.class,
+            RebuildCommand.class,
+            SweepCommand.class,
+            LargeCommand.class,
+            WindowCommand.class
+        })
 public final class BenchmarkMain {
     @Option(
             names = {"-h", "--help"},

@@ -21,7 +21,7 @@ public final class FakeApi {
                         .apply(arguments));
     }
 
-    /** Returns an API whose method {@code runQuery} or {@code runScan} calls {@code handler}. */
+    /** Returns an API whose method {@code methodName} calls {@code handler}. */
     public static ClusterApi createQueryApi(String methodName, Function<QueryRequest, Answer> handler) {
         return createApi(Map.of(methodName, arguments -> handler.apply((QueryRequest) arguments[1])));
     }

@@ -124,6 +124,7 @@ class MonitoringIT {
             api.callOperation("runQueryBatch", "{\"queries\": [" + query + "]}", 200, "tiny");
             api.callOperation("getRow", "", 200, "tiny", 10);
             api.callOperation("runScan", query, 200, "tiny");
+            api.callOperation("runScanBatch", "{\"queries\": [" + query + "]}", 200, "tiny");
             api.callOperation("setSchedule", "{\"cron\": \"0 2 29 2 *\"}", 200, "tiny");
             for (String operation : List.of("getDataset", "getSchedule", "getTreeNode", "verifyVersion")) {
                 api.callOperation(operation, "", 200, "tiny");

@@ -236,6 +236,16 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
+    public List<Answer> runScanBatch(String dataset, QueryBatchRequest request) {
+        return fetchRecord(
+                        createDatasetCall("POST", dataset, "/scan-batch")
+                                .withJson(request)
+                                .markLongRunning(),
+                        AnswerList.class)
+                .answers();
+    }
+
+    @Override
     public VerifyReport verifyVersion(String dataset, @Nullable Long version) {
         String suffix = version == null ? "/verify" : "/verify?version=" + version;
         return fetchRecord(createDatasetCall("POST", dataset, suffix).markLongRunning(), VerifyReport.class);

@@ -17,6 +17,7 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.query.SearchCodecs;
+import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -81,7 +82,8 @@ class PlantedBugTest {
     void partialAnswerIsCaught() {
         byte[] noHits = SearchCodecs.REPLY
                 .encoder()
-                .apply(List.of(new SearchResult(new Hits(new long[0], new double[0]), new SearchCounts())));
+                .apply(new SearchReply(
+                        List.of(new SearchResult(new Hits(new long[0], new double[0]), new SearchCounts())), 0));
         assertCaught(Set.of("answer"), (descriptor, settings, runtime, log) -> {
             Transport transport =
                     intercept(Transport.class, runtime.transport(), "sendRequest", (arguments, original) -> {

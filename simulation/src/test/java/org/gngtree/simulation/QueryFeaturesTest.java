@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
@@ -21,6 +22,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.core.filter.ReferenceDistance;
@@ -65,8 +67,12 @@ class QueryFeaturesTest {
             List<Answer> expected = queries.stream()
                     .map(query -> callApi(api -> api.runScan(DATASET, query)))
                     .toList();
-            for (int attempt = 0; attempt < 2; attempt++) {
-                List<Answer> answers = callApi(api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(queries)));
+            QueryPlan relayPlan = new QueryPlan(QueryPlan.FanOut.RELAY, QueryPlan.Seeds.ALL_REPLICAS);
+            for (int attempt = 0; attempt < 4; attempt++) {
+                QueryPlan plan = attempt % 2 == 0 ? QueryPlan.DEFAULT : relayPlan;
+                QueryBatchRequest batch = QueryBatchRequest.create(
+                        queries.stream().map(query -> query.withPlan(plan)).toList());
+                List<Answer> answers = callApi(api -> api.runQueryBatch(DATASET, batch));
                 assertThat(answers)
                         .extracting(Answer::ids)
                         .containsExactlyElementsOf(
@@ -86,8 +92,37 @@ class QueryFeaturesTest {
                 float[] row = callApi(api -> api.getRow(DATASET, id)).vector();
                 assertThat(ReferenceDistance.computeSquaredDistance(PROBE, row, 0))
                         .isEqualTo(answers.getFirst().squaredDistances()[0]);
-                cluster.getNode("worker-1").getMachine().cutPower();
+                if (attempt == 1) {
+                    cluster.getNode("worker-1").getMachine().cutPower();
+                }
             }
+        });
+    }
+
+    /** The probes share a seed shard, so the plans spread them over its replicas, of which one fails meanwhile. */
+    @Test
+    void everyPlanOfABurstEqualsOneScan() {
+        List<QueryRequest> burst = IntStream.range(0, 40)
+                .mapToObj(index -> QueryRequest.createKnn(new float[] {0.25f + index * 1e-4f, 0.5f}, 100))
+                .toList();
+        runScenario(50_000, () -> {
+            List<long[]> expected = callApi(api -> api.runScanBatch(DATASET, QueryBatchRequest.create(burst))).stream()
+                    .map(Answer::ids)
+                    .toList();
+            for (int attempt = 0; attempt < 2; attempt++) {
+                for (QueryPlan.FanOut fanOut : QueryPlan.FanOut.values()) {
+                    QueryPlan plan = new QueryPlan(fanOut, QueryPlan.Seeds.ALL_REPLICAS);
+                    QueryBatchRequest batch = QueryBatchRequest.create(
+                            burst.stream().map(query -> query.withPlan(plan)).toList());
+                    List<Answer> answers = callApi(api -> api.runQueryBatch(DATASET, batch));
+                    assertThat(answers).extracting(Answer::ids).containsExactlyElementsOf(expected);
+                }
+                cluster.getNode("worker-2").getMachine().cutPower();
+            }
+            assertError(
+                    api -> api.runScanBatch(DATASET, QueryBatchRequest.create(Collections.nCopies(21, FULL_BOX))),
+                    ErrorCode.TOO_MANY_HITS,
+                    "queries[0] has more than its share of 47619");
         });
     }
 

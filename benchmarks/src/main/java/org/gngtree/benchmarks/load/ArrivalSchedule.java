@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.ProbeSampler.Probe;
@@ -16,14 +17,15 @@ import org.jspecify.annotations.Nullable;
  * chosen clients, plus a periodic burst from one client. It does not depend on any reply. Not thread-safe.
  */
 public final class ArrivalSchedule {
-    private final LoadProfile profile;
+    private volatile LoadProfile profile;
     private final ProbeSource probeSource;
     private final SplittableRandom random;
     private final ProbeSampler knnSampler;
     private final BurstSampler burstSampler;
     private final RangeQueryPool radiusQueries;
     private final RangeQueryPool boxQueries;
-    private final Deque<Arrival> pendingBurst = new ArrayDeque<>();
+    private final Deque<Supplier<Arrival>> pendingBurst = new ArrayDeque<>();
+    private long burstNanos;
     private double nextPoissonSeconds;
     private long burstCount;
 
@@ -41,6 +43,11 @@ public final class ArrivalSchedule {
         prepareBurst();
     }
 
+    /** Applies another rate or k to the arrivals that are not drawn yet. Any thread may call this method. */
+    void changeProfile(LoadProfile newProfile) {
+        profile = newProfile;
+    }
+
     /** Returns the next arrival, or null if the profile has neither a rate nor bursts. */
     @Nullable
     Arrival takeArrival() {
@@ -48,9 +55,8 @@ public final class ArrivalSchedule {
             prepareBurst();
         }
         long poissonNanos = toNanos(nextPoissonSeconds);
-        Arrival burstArrival = pendingBurst.peek();
-        if (burstArrival != null && burstArrival.intendedNanos() <= poissonNanos) {
-            return pendingBurst.remove();
+        if (!pendingBurst.isEmpty() && burstNanos <= poissonNanos) {
+            return pendingBurst.remove().get();
         }
         if (profile.queriesPerSecond() == 0) {
             return null;
@@ -65,7 +71,7 @@ public final class ArrivalSchedule {
         Optional.ofNullable(takeArrival()).ifPresent(arrivals::add);
         boolean isBurst = !arrivals.isEmpty() && arrivals.getFirst().query().kind() == ProbeKind.BURST;
         while (isBurst && !pendingBurst.isEmpty() && arrivals.size() < QueryBatchRequest.MAX_QUERY_COUNT) {
-            arrivals.add(pendingBurst.remove());
+            arrivals.add(pendingBurst.remove().get());
         }
         return arrivals;
     }
@@ -96,10 +102,10 @@ public final class ArrivalSchedule {
         if (profile.burstSize() == 0) {
             return;
         }
-        long intendedNanos = toNanos((burstCount++ + 0.5) * profile.burstPeriodSeconds());
+        burstNanos = toNanos((burstCount++ + 0.5) * profile.burstPeriodSeconds());
         int clientIndex = random.nextInt(profile.clientCount());
         for (float[] probe : burstSampler.drawBurst(profile.burstSize())) {
-            pendingBurst.add(new Arrival(intendedNanos, clientIndex, createKnnQuery(ProbeKind.BURST, probe)));
+            pendingBurst.add(() -> new Arrival(burstNanos, clientIndex, createKnnQuery(ProbeKind.BURST, probe)));
         }
     }
 

@@ -35,6 +35,36 @@ public record LoadProfile(
         requireRange("burst period", burstPeriodSeconds, 0.01, 86_400);
     }
 
+    public LoadProfile withRate(double newQueriesPerSecond) {
+        return new LoadProfile(
+                clientCount,
+                newQueriesPerSecond,
+                radiusShare,
+                boxShare,
+                k,
+                maxHitCount,
+                repeatedShare,
+                distantShare,
+                burstSize,
+                burstPeriodSeconds,
+                seed);
+    }
+
+    public LoadProfile withK(int newK) {
+        return new LoadProfile(
+                clientCount,
+                queriesPerSecond,
+                radiusShare,
+                boxShare,
+                newK,
+                maxHitCount,
+                repeatedShare,
+                distantShare,
+                burstSize,
+                burstPeriodSeconds,
+                seed);
+    }
+
     double getShare(QueryType type) {
         return switch (type) {
             case KNN -> 1 - radiusShare - boxShare;

@@ -15,8 +15,10 @@ import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.QueryOutcome.Failure;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each query or burst at its intended time on its own virtual thread, whether or not earlier queries have completed. */
 public final class OpenLoopRunner {
@@ -33,6 +35,8 @@ public final class OpenLoopRunner {
     private final Thread dispatcher =
             Thread.ofPlatform().name("load-dispatcher").daemon().unstarted(this::runDispatcher);
     private volatile long endNanos = Long.MAX_VALUE;
+    private volatile @Nullable QueryPlan plan;
+    private volatile boolean explainsQueries;
 
     private OpenLoopRunner(LoadContext context, ArrivalSchedule schedule) {
         this.context = context;
@@ -43,6 +47,29 @@ public final class OpenLoopRunner {
         OpenLoopRunner runner = new OpenLoopRunner(context, schedule);
         runner.dispatcher.start();
         return runner;
+    }
+
+    public LoadContext getContext() {
+        return context;
+    }
+
+    /** Changes the rate or k of the following queries. */
+    public void changeProfile(LoadProfile profile) {
+        schedule.changeProfile(profile);
+    }
+
+    /** Sets the plan of the following queries. */
+    public void setPlan(@Nullable QueryPlan newPlan) {
+        plan = newPlan;
+    }
+
+    /** Makes the following queries ask for an explanation. */
+    public void enableExplanations() {
+        explainsQueries = true;
+    }
+
+    public int getOutstandingQueryCount() {
+        return MAX_OUTSTANDING_QUERY_COUNT - permits.availablePermits();
     }
 
     public Instant getStartTime() {
@@ -105,8 +132,10 @@ public final class OpenLoopRunner {
         long sentNanos = getElapsedNanos();
         try {
             ClusterApi client = context.clients().get(arrivals.getFirst().clientIndex());
-            List<QueryRequest> requests =
-                    arrivals.stream().map(arrival -> arrival.query().request()).toList();
+            List<QueryRequest> requests = arrivals.stream()
+                    .map(arrival -> arrival.query().request().withPlan(plan))
+                    .map(request -> explainsQueries ? request.withExplain() : request)
+                    .toList();
             List<Answer> answers = requests.size() == 1
                     ? List.of(client.runQuery(context.dataset(), requests.getFirst()))
                     : client.runQueryBatch(context.dataset(), QueryBatchRequest.create(requests));

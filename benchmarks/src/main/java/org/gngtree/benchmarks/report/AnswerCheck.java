@@ -5,11 +5,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.AnswerSummary;
 import org.gngtree.benchmarks.load.QueryOutcome;
@@ -20,34 +25,51 @@ import org.gngtree.benchmarks.load.QueryType;
  * bit for bit. {@code problems} has one entry for each mismatch and each failed scan.
  */
 public record AnswerCheck(int matchCount, int mismatchCount, int failedScanCount, List<String> problems) {
-    /** Scans sequentially for at most {@code sampleSize} answers, spread evenly over the windows and query types. */
+    /** A scan batch of this size allows each range query more hits than a load can request. */
+    private static final int MAX_BATCH_QUERY_COUNT = 10;
+
+    /** Checks at most {@code sampleSize} answers, spread evenly over the windows and query types. Those of one version share scans. */
     public static AnswerCheck checkAnswers(
             ClusterApi api, String dataset, List<Window> windows, List<QueryOutcome> outcomes, int sampleSize) {
-        int matchCount = 0;
-        int mismatchCount = 0;
-        int failedScanCount = 0;
+        Map<Long, List<QueryOutcome>> samplesByVersion = drawSample(windows, outcomes, sampleSize).stream()
+                .collect(Collectors.groupingBy(
+                        outcome -> Objects.requireNonNull(outcome.answer()).version()));
+        List<AnswerCheck> checks = new ArrayList<>();
+        samplesByVersion.forEach((version, sample) -> sample.stream()
+                .gather(Gatherers.windowFixed(MAX_BATCH_QUERY_COUNT))
+                .forEach(batch -> checks.add(checkBatch(api, dataset, version, batch))));
+        return new AnswerCheck(
+                checks.stream().mapToInt(AnswerCheck::matchCount).sum(),
+                checks.stream().mapToInt(AnswerCheck::mismatchCount).sum(),
+                checks.stream().mapToInt(AnswerCheck::failedScanCount).sum(),
+                checks.stream().flatMap(check -> check.problems.stream()).toList());
+    }
+
+    private static AnswerCheck checkBatch(ClusterApi api, String dataset, long version, List<QueryOutcome> batch) {
+        List<QueryRequest> requests = batch.stream()
+                .map(outcome -> outcome.arrival().query().request())
+                .toList();
+        List<Answer> scans;
+        try {
+            scans = api.runScanBatch(dataset, new QueryBatchRequest(requests, version, null, null));
+        } catch (ApiException exception) {
+            return new AnswerCheck(
+                    0, 0, 1, List.of("The scan of version %d failed: %s".formatted(version, exception.getMessage())));
+        }
         List<String> problems = new ArrayList<>();
-        for (QueryOutcome outcome : drawSample(windows, outcomes, sampleSize)) {
-            AnswerSummary actual = Objects.requireNonNull(outcome.answer());
-            QueryRequest request = outcome.arrival().query().request().withVersion(actual.version());
-            try {
-                AnswerSummary expected = AnswerSummary.summarizeAnswer(api.runScan(dataset, request));
-                if (expected.digest().equals(actual.digest())) {
-                    matchCount++;
-                } else {
-                    mismatchCount++;
-                    problems.add("The answer with %d hits differs from the scan with %d hits: %s"
-                            .formatted(
-                                    actual.hitCount(),
-                                    expected.hitCount(),
-                                    ApiJson.MAPPER.writeValueAsString(request)));
-                }
-            } catch (ApiException exception) {
-                failedScanCount++;
-                problems.add("The scan of version %d failed: %s".formatted(actual.version(), exception.getMessage()));
+        for (int index = 0; index < batch.size(); index++) {
+            AnswerSummary actual = Objects.requireNonNull(batch.get(index).answer());
+            AnswerSummary expected = AnswerSummary.summarizeAnswer(scans.get(index));
+            if (!expected.digest().equals(actual.digest())) {
+                problems.add("The answer with %d hits differs from the scan with %d hits: %s"
+                        .formatted(
+                                actual.hitCount(),
+                                expected.hitCount(),
+                                ApiJson.MAPPER.writeValueAsString(
+                                        requests.get(index).withVersion(version))));
             }
         }
-        return new AnswerCheck(matchCount, mismatchCount, failedScanCount, problems);
+        return new AnswerCheck(batch.size() - problems.size(), problems.size(), 0, problems);
     }
 
     private static List<QueryOutcome> drawSample(List<Window> windows, List<QueryOutcome> outcomes, int sampleSize) {

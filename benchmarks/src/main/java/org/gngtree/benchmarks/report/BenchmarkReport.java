@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.gngtree.benchmarks.load.LargeQueryClient;
 import org.gngtree.benchmarks.load.LoadProfile;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The result of a benchmark.
  *
  * @param reusedRangeQueryCount range queries that were sent again because the run outlasted its calibration
- * @param rebuild absent for the load benchmark
+ * @param rebuild present for the rebuild benchmark
+ * @param largeQueries present for the large-query benchmark, by window
  */
 public record BenchmarkReport(
         int formatVersion,
@@ -24,7 +26,8 @@ public record BenchmarkReport(
         long reusedRangeQueryCount,
         Map<String, WindowReport> windows,
         AnswerCheck answerCheck,
-        @Nullable RebuildReport rebuild) {
+        @Nullable RebuildReport rebuild,
+        @Nullable Map<String, LargeQueryClient.Summary> largeQueries) {
     public static final int FORMAT_VERSION = 1;
 
     public BenchmarkReport withRebuild(RebuildReport newRebuild) {
@@ -38,7 +41,23 @@ public record BenchmarkReport(
                 reusedRangeQueryCount,
                 windows,
                 answerCheck,
-                newRebuild);
+                newRebuild,
+                largeQueries);
+    }
+
+    public BenchmarkReport withLargeQueries(Map<String, LargeQueryClient.Summary> newLargeQueries) {
+        return new BenchmarkReport(
+                formatVersion,
+                dataset,
+                rowCount,
+                endpointCount,
+                load,
+                calibrationSeconds,
+                reusedRangeQueryCount,
+                windows,
+                answerCheck,
+                rebuild,
+                newLargeQueries);
     }
 
     /** Returns the reasons why the figures are invalid. Some failed queries are a figure, not such a reason. */

@@ -10,8 +10,11 @@ public record Window(String name, long startNanos, long endNanos) {
     }
 
     boolean containsOutcome(QueryOutcome outcome) {
-        long intendedNanos = outcome.arrival().intendedNanos();
-        return intendedNanos >= startNanos && intendedNanos < endNanos;
+        return containsTime(outcome.arrival().intendedNanos());
+    }
+
+    boolean containsTime(long nanos) {
+        return nanos >= startNanos && nanos < endNanos;
     }
 
     List<QueryOutcome> selectOutcomes(List<QueryOutcome> outcomes) {

@@ -16,22 +16,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The figures of one window.
  *
+ * @param answersPerSecond the answers that arrived within the window, whenever their queries were sent
  * @param all every query of the window, bursts included
  * @param groups the queries by type and by probe kind; empty groups are omitted
  * @param sendDelayP99Ms the part of the latency that the load generator caused by sending late
  * @param errorCounts the failed queries by error code
  * @param versionCounts the answers by the version that they name
+ * @param steps see {@link StepReport}; absent without explanations
  */
 public record WindowReport(
         double seconds,
+        double answersPerSecond,
         LatencySummary all,
         Map<String, LatencySummary> groups,
         double sendDelayP99Ms,
         Map<String, Integer> errorCounts,
         @Nullable String firstError,
-        Map<Long, Integer> versionCounts) {
+        Map<Long, Integer> versionCounts,
+        @Nullable StepReport steps) {
     private static final List<Map.Entry<String, Predicate<LoadQuery>>> GROUPS = List.of(
             Map.entry("knn", query -> query.type() == QueryType.KNN),
+            Map.entry("single_knn", query -> query.type() == QueryType.KNN && query.kind() != ProbeKind.BURST),
             Map.entry("radius", query -> query.type() == QueryType.RADIUS),
             Map.entry("box", query -> query.type() == QueryType.BOX),
             Map.entry("repeated", query -> query.kind() == ProbeKind.REPEATED),
@@ -65,14 +70,19 @@ public record WindowReport(
                 firstError = Objects.requireNonNullElse(firstError, failure.message());
             }
         }
+        long answerCount = allOutcomes.stream()
+                .filter(outcome -> outcome.answer() != null && window.containsTime(outcome.completedNanos()))
+                .count();
         return new WindowReport(
                 window.getSeconds(),
+                answerCount / window.getSeconds(),
                 LatencySummary.summarizeOutcomes(outcomes),
                 groups,
                 LatencySummary.getPercentileMillis(
                         LatencySummary.createHistogram(outcomes, QueryOutcome::getSendDelayNanos), 99),
                 errorCounts,
                 firstError,
-                versionCounts);
+                versionCounts,
+                StepReport.summarizeSteps(outcomes));
     }
 }

@@ -6,10 +6,13 @@ import static org.gngtree.benchmarks.report.TestOutcomes.MILLISECOND;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.FakeApi;
 import org.gngtree.benchmarks.load.ProbeKind;
@@ -69,7 +72,12 @@ class AnswerCheckTest {
             QueryType type = QueryType.values()[millis % 100 < 3 ? millis % 100 : 0];
             outcomes.add(TestOutcomes.createAnswered(type, ProbeKind.ORDINARY, millis, 5, 1 + millis / 100));
         }
-        return AnswerCheck.checkAnswers(
-                FakeApi.createQueryApi("runScan", scan), "prints", WINDOWS, outcomes, sampleSize);
+        ClusterApi api = FakeApi.createApi(Map.of("runScanBatch", arguments -> {
+            QueryBatchRequest batch = (QueryBatchRequest) arguments[1];
+            return batch.queries().stream()
+                    .map(query -> scan.apply(query.withVersion(batch.version())))
+                    .toList();
+        }));
+        return AnswerCheck.checkAnswers(api, "prints", WINDOWS, outcomes, sampleSize);
     }
 }

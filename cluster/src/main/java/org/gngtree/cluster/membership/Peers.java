@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -11,6 +12,7 @@ import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 
 /** Calls other nodes by name, and tracks which of them are probably down. Suspicion affects speed, never results. */
 public final class Peers {
@@ -35,19 +37,43 @@ public final class Peers {
             member = catalogClient.readLatest().members().get(node);
         }
         if (member == null) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "node '" + node + "' was removed");
+            throw createRemovalError(node);
         }
         try {
             R reply = rpc.callAddress(member.descriptor().address(), method, request);
             failureNanoTimes.remove(node);
             return reply;
         } catch (ApiException error) {
-            if (Rpc.isUnreachable(error)) {
-                failureNanoTimes.put(node, scheduler.getNanoTime());
-                throw new ApiException(error.getCode(), node + " at " + error.getMessage(), error.getCause());
-            }
-            throw error;
+            throw recordFailure(node, error);
         }
+    }
+
+    /** Like {@link #callNode}, with the semantics of {@link Rpc#startCall}. */
+    public <Q, R> CompletableFuture<R> startCall(String node, RpcMethod<Q, R> method, Q request) {
+        Member member = catalogClient.getCatalog().members().get(node);
+        if (member == null) {
+            return CompletableFuture.failedFuture(createRemovalError(node));
+        }
+        return rpc.startCall(member.descriptor().address(), method, request).handle((reply, error) -> {
+            if (error != null) {
+                throw recordFailure(node, Tasks.toApiException(error));
+            }
+            failureNanoTimes.remove(node);
+            return reply;
+        });
+    }
+
+    private static ApiException createRemovalError(String node) {
+        return new ApiException(ErrorCode.UNAVAILABLE, "node '" + node + "' was removed");
+    }
+
+    /** Suspects {@code node} if it did not reply, and returns the error to report. */
+    private ApiException recordFailure(String node, ApiException error) {
+        if (!Rpc.isUnreachable(error)) {
+            return error;
+        }
+        failureNanoTimes.put(node, scheduler.getNanoTime());
+        return new ApiException(error.getCode(), node + " at " + error.getMessage(), error.getCause());
     }
 
     /** Returns whether the leader has not heard from {@code node}, or a recent call could not reach it. */

@@ -253,6 +253,11 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
+    public List<Answer> runScanBatch(String dataset, QueryBatchRequest request) {
+        return queries.runScanBatch(dataset, request);
+    }
+
+    @Override
     public VerifyReport verifyVersion(String dataset, @Nullable Long version) {
         return verifier.verifyVersion(dataset, version);
     }

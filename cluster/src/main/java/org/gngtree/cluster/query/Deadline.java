@@ -1,29 +1,50 @@
 package org.gngtree.cluster.query;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The time at which a request is abandoned.
- *
- * @param isExplicit whether the client chose the timeout, in which case a retry is not expected to help
- */
-record Deadline(Scheduler scheduler, long startNanoTime, Duration timeout, boolean isExplicit) {
+/** The time at which a request is abandoned. Closing it releases its timer. */
+final class Deadline implements AutoCloseable {
     static final Duration MAX_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Starts the timeout of a request, which is {@link #MAX_TIMEOUT} if {@code timeoutSeconds} is null. */
+    private final Scheduler scheduler;
+    private final long startNanoTime;
+    private final Duration timeout;
+    private final ErrorCode errorCode;
+    private final CompletableFuture<Void> timer;
+    private final CompletableFuture<Void> expiry = new CompletableFuture<>();
+
+    Deadline(Scheduler scheduler, Duration timeout, ErrorCode errorCode) {
+        this.scheduler = scheduler;
+        this.startNanoTime = scheduler.getNanoTime();
+        this.timeout = timeout;
+        this.errorCode = errorCode;
+        timer = scheduler.startTimer(timeout);
+        // A handler, unlike thenRun, creates no exception when the timer is cancelled.
+        timer.handle((_, cancellation) -> cancellation == null && expiry.completeExceptionally(createError()));
+    }
+
+    /**
+     * Starts the timeout of a request, which is {@link #MAX_TIMEOUT} if {@code timeoutSeconds} is null. The expiry of a
+     * timeout that the client chose is not retryable.
+     */
     static Deadline start(Scheduler scheduler, @Nullable Double timeoutSeconds) {
-        if (timeoutSeconds != null && !(timeoutSeconds > 0 && timeoutSeconds <= MAX_TIMEOUT.toSeconds())) {
+        if (timeoutSeconds == null) {
+            return new Deadline(scheduler, MAX_TIMEOUT, ErrorCode.UNAVAILABLE);
+        }
+        if (!(timeoutSeconds > 0 && timeoutSeconds <= MAX_TIMEOUT.toSeconds())) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     "timeout_seconds must be above 0 and at most " + MAX_TIMEOUT.toSeconds() + ", got "
                             + timeoutSeconds);
         }
-        Duration timeout = timeoutSeconds == null ? MAX_TIMEOUT : Duration.ofNanos((long) (timeoutSeconds * 1e9));
-        return new Deadline(scheduler, scheduler.getNanoTime(), timeout, timeoutSeconds != null);
+        return new Deadline(scheduler, Duration.ofNanos((long) (timeoutSeconds * 1e9)), ErrorCode.DEADLINE_EXCEEDED);
     }
 
     long getElapsedNanos() {
@@ -35,15 +56,30 @@ record Deadline(Scheduler scheduler, long startNanoTime, Duration timeout, boole
         return timeout.toNanos() - getElapsedNanos();
     }
 
+    /** Returns a future that fails when the deadline passes. */
+    CompletableFuture<Void> getExpiry() {
+        return expiry;
+    }
+
     void checkNotExpired() {
         if (getRemainingNanos() <= 0) {
             throw createError();
         }
     }
 
-    ApiException createError() {
-        return new ApiException(
-                isExplicit ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.UNAVAILABLE,
-                "the query timed out after " + timeout.toNanos() / 1e9 + " s");
+    /** Runs {@code task}, which may block for any time, on another thread, and waits for it until the deadline. */
+    <T> T runInTime(Supplier<T> task) {
+        CompletableFuture<T> result = new Tasks(scheduler).forkTask(task);
+        Tasks.joinUnwrapped(CompletableFuture.anyOf(result, expiry));
+        return result.join();
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+    }
+
+    private ApiException createError() {
+        return new ApiException(errorCode, "the query timed out after " + timeout.toNanos() / 1e9 + " s");
     }
 }

@@ -7,7 +7,7 @@ import org.gngtree.core.search.Query;
 
 /** Merges partial answers as they arrive, in memory proportional to the size of the final answer. */
 final class HitAccumulator {
-    private static final int MAX_PENDING_HIT_COUNT = 2 * Query.MAX_HIT_COUNT;
+    private static final int EXTRA_PENDING_HIT_COUNT = 16_384;
 
     private final Query query;
     private final List<Hits> parts = new ArrayList<>();
@@ -22,7 +22,7 @@ final class HitAccumulator {
             parts.add(hits);
         }
         pendingHitCount += hits.ids().length;
-        if (pendingHitCount > MAX_PENDING_HIT_COUNT) {
+        if (pendingHitCount > 2L * query.getMaxHitCount() + EXTRA_PENDING_HIT_COUNT) {
             mergeParts();
         }
     }

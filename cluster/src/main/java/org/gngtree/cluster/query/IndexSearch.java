@@ -3,10 +3,14 @@ package org.gngtree.cluster.query;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.ShardRouter;
@@ -24,14 +28,24 @@ final class IndexSearch {
     /** The page of a large search is twice a worker's even share of the answer, plus this many hits. */
     private static final int EXTRA_PAGE_HIT_COUNT = 4096;
 
+    /** A worker runs this many seed searches of a batch before its other replicas take a share. */
+    private static final int SEEDS_PER_REPLICA = 8;
+
     private final Scheduler scheduler;
+    private final Deadline deadline;
     private final ProbeDispatcher dispatcher;
     private final long version;
     private final Semaphore largeSearchPermits;
     private final List<QueryProgress> queries = new ArrayList<>();
     private long hitCount;
 
-    IndexSearch(Scheduler scheduler, ProbeDispatcher dispatcher, long version, Semaphore largeSearchPermits) {
+    IndexSearch(
+            Scheduler scheduler,
+            Deadline deadline,
+            ProbeDispatcher dispatcher,
+            long version,
+            Semaphore largeSearchPermits) {
+        this.deadline = deadline;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.version = version;
@@ -39,24 +53,51 @@ final class IndexSearch {
     }
 
     /** Returns the complete result of each query. */
-    List<QueryProgress> searchQueries(ShardRouter router, List<Query> requested) {
+    List<QueryProgress> searchQueries(ShardRouter router, List<Query> requested, QueryPlan plan) {
         List<Probe> probes = new ArrayList<>();
         for (Query query : requested) {
             queries.add(new QueryProgress(query));
             probes.add(new Probe(query, Double.POSITIVE_INFINITY, router.selectSeedShards(query)));
         }
-        dispatcher.runProbes(probes, part -> addPart(queries.get(part.probeIndex()), part));
+        dispatcher.runProbes(
+                "seed",
+                plan.seeds() == QueryPlan.Seeds.ALL_REPLICAS ? spreadSeeds(probes) : probes,
+                plan,
+                part -> addPart(queries.get(part.probeIndex()), part));
         List<Probe> remainingProbes = new ArrayList<>();
         for (QueryProgress query : queries) {
             remainingProbes.add(query.createRemainingProbe(router));
         }
-        dispatcher.runProbes(remainingProbes, part -> addPart(queries.get(part.probeIndex()), part));
+        dispatcher.runProbes("search", remainingProbes, plan, part -> addPart(queries.get(part.probeIndex()), part));
         for (QueryProgress query : queries) {
             if (!query.getDeferredShards().isEmpty()) {
-                runLargeSearch(query);
+                deadline.runInTime(() -> {
+                    runLargeSearch(query);
+                    return true;
+                });
             }
         }
         return queries;
+    }
+
+    private List<Probe> spreadSeeds(List<Probe> probes) {
+        Map<String, List<Integer>> indexesByWorker = new TreeMap<>();
+        for (int index = 0; index < probes.size(); index++) {
+            int shard = probes.get(index).shards().nextSetBit(0);
+            if (shard >= 0) {
+                indexesByWorker
+                        .computeIfAbsent(dispatcher.getPreferredWorker(shard), _ -> new ArrayList<>())
+                        .add(index);
+            }
+        }
+        List<Probe> spread = new ArrayList<>(probes);
+        for (List<Integer> indexes : indexesByWorker.values()) {
+            int replicaCount = Math.min(Math.ceilDiv(indexes.size(), SEEDS_PER_REPLICA), Placement.MAX_REPLICA_COUNT);
+            for (int rank = 0; rank < indexes.size(); rank++) {
+                spread.set(indexes.get(rank), probes.get(indexes.get(rank)).withReplicaIndex(rank % replicaCount));
+            }
+        }
+        return spread;
     }
 
     /** Refuses the request as soon as its answers are known to be too large, without waiting for other workers. */

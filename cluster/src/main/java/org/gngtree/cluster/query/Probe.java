@@ -8,5 +8,19 @@ import org.gngtree.core.search.Query;
  *
  * @param bound for a kNN query, rows with a greater squared distance are omitted
  * @param shards the shard indexes, which must not be modified
+ * @param replicaIndex which replica of each shard is preferred, modulo the number of replicas
  */
-record Probe(Query query, double bound, BitSet shards) {}
+record Probe(Query query, double bound, BitSet shards, int replicaIndex) {
+
+    Probe(Query query, double bound, BitSet shards) {
+        this(query, bound, shards, 0);
+    }
+
+    Probe withShards(BitSet newShards) {
+        return new Probe(query, bound, newShards, replicaIndex);
+    }
+
+    Probe withReplicaIndex(int newReplicaIndex) {
+        return new Probe(query, bound, shards, newReplicaIndex);
+    }
+}

@@ -3,112 +3,220 @@ package org.gngtree.cluster.query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.gngtree.cluster.catalog.Blob;
+import java.util.function.Function;
+import org.gngtree.api.Explanation;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.core.search.SearchResult;
 
-/** Sends the probes of one request to the workers, with one call per worker, failover and hedging. */
+/**
+ * Sends the probes of one request to the workers, with one call per worker or relay, failover and hedging. Each method
+ * that runs probes passes parts that cover each shard of each probe once to its sink. Used by one thread at a time.
+ */
 final class ProbeDispatcher {
     /** Large searches queue behind each other, and a duplicate would repeat seconds of work. */
     private static final HedgePolicy LARGE_HEDGE = new HedgePolicy(Duration.ofSeconds(5), 4, Duration.ofSeconds(10));
 
     private final NodeContext node;
-    private final WorkerLatencies latencies;
-    private final PinnedVersion pinned;
+    private final SearchRoutes routes;
+    private final Catalog catalog;
+    private final long buildId;
     private final Deadline deadline;
+    private final List<Explanation.Step> steps = new ArrayList<>();
+    private int callCount;
+    private long maxWorkerNanos;
 
-    ProbeDispatcher(NodeContext node, WorkerLatencies latencies, PinnedVersion pinned, Deadline deadline) {
+    ProbeDispatcher(NodeContext node, SearchRoutes routes, Catalog catalog, long buildId, Deadline deadline) {
         this.node = node;
-        this.latencies = latencies;
-        this.pinned = pinned;
+        this.routes = routes;
+        this.catalog = catalog;
+        this.buildId = buildId;
         this.deadline = deadline;
     }
 
-    /** Passes parts that cover each shard of each probe once to {@code sink}. A worker cancels a part that is large. */
-    void runProbes(List<Probe> probes, Consumer<Part> sink) {
-        scatterProbes(
+    /** Runs {@code probes} at the interactive priority. A worker or a relay cancels a part that is large. */
+    void runProbes(String stepName, List<Probe> probes, QueryPlan plan, Consumer<Part> sink) {
+        List<Target> targets = listTargets(probes);
+        if (!routes.usesRelays(catalog, plan)) {
+            Scatter<Target, Reply> scatter = createInteractiveScatter(
+                    SearchService.SEARCH, routes.getWorkerLatencies(), probes, this::orderReplicas, items -> items);
+            runStep(stepName, scatter, targets, sink);
+            return;
+        }
+        RelayGroups groups = routes.getRelayGroups(catalog);
+        Map<Integer, List<Target>> targetsByGroup = new TreeMap<>();
+        for (Target target : targets) {
+            targetsByGroup
+                    .computeIfAbsent(groups.getGroupIndex(getPreferredWorker(target)), _ -> new ArrayList<>())
+                    .add(target);
+        }
+        Scatter<Integer, Reply> scatter = createInteractiveScatter(
+                SearchRelay.RELAY,
+                routes.getRelayLatencies(),
                 probes,
-                latencies.createHedgePolicy(probes.size()),
-                (worker, request) -> latencies.timeCall(
-                        worker,
-                        request.probes().size(),
-                        () -> node.peers().callNode(worker, SearchService.SEARCH, request)),
-                sink);
+                groupIndex -> routes.orderRelays(groups.getRelays(groupIndex)),
+                groupIndexes -> {
+                    List<Target> relayTargets = new ArrayList<>();
+                    groupIndexes.forEach(
+                            index -> relayTargets.addAll(Objects.requireNonNull(targetsByGroup.get(index))));
+                    return relayTargets;
+                });
+        runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), sink);
     }
 
-    /** Like {@link #runProbes}, at the lowest priority and without a limit on the work. */
+    /** Runs {@code probes} at the lowest priority and without a limit on the work. */
     void runLargeProbes(List<Probe> probes, Consumer<Part> sink) {
-        scatterProbes(
-                probes,
+        Scatter<Target, Reply> scatter = new Scatter<>(
+                (worker, targets) -> startCall(
+                        worker,
+                        targets,
+                        probes,
+                        request -> node.peers().startCall(worker, SearchService.SEARCH_LARGE, request)),
+                node.scheduler(),
                 LARGE_HEDGE,
-                (worker, request) -> node.peers().callNode(worker, SearchService.SEARCH_LARGE, request),
-                sink);
+                this::orderReplicas);
+        runStep("large", scatter, listTargets(probes), sink);
+    }
+
+    /** Returns the worker that {@code shard} would be searched on. */
+    String getPreferredWorker(int shard) {
+        return getPreferredWorker(new Target(shard, 0));
     }
 
     /** Returns the number of workers that {@code shards} would be searched on. */
     int countWorkers(BitSet shards) {
-        return (int) shards.stream()
-                .mapToObj(shard -> orderReplicas(shard).stream().findFirst())
-                .distinct()
-                .count();
+        Set<String> workers = new HashSet<>();
+        shards.stream().forEach(shard -> workers.add(getPreferredWorker(shard)));
+        return workers.size();
     }
 
-    private void scatterProbes(List<Probe> probes, HedgePolicy hedgePolicy, SearchCall call, Consumer<Part> sink) {
-        BitSet allShards = new BitSet();
-        for (Probe probe : probes) {
-            allShards.or(probe.shards());
+    /** Returns the rounds of calls so far. */
+    List<Explanation.Step> getSteps() {
+        return List.copyOf(steps);
+    }
+
+    /** Returns the longest time that a worker reported in the last round. */
+    long getMaxWorkerNanos() {
+        return maxWorkerNanos;
+    }
+
+    private <I> Scatter<I, Reply> createInteractiveScatter(
+            RpcMethod<SearchRequest, SearchReply> method,
+            WorkerLatencies latencies,
+            List<Probe> probes,
+            Function<I, List<String>> nodeFunction,
+            Function<List<I>, List<Target>> targetFunction) {
+        Scatter.CallStarter<I, Reply> callStarter = (name, items) -> startCall(
+                name,
+                targetFunction.apply(items),
+                probes,
+                request -> latencies.timeCall(
+                        name, request.probes().size(), () -> node.peers().startCall(name, method, request)));
+        return new Scatter<>(callStarter, node.scheduler(), latencies.createHedgePolicy(probes.size()), nodeFunction)
+                .limitHedging(latencies::tryAcquireHedge);
+    }
+
+    private <I> void runStep(String name, Scatter<I, Reply> scatter, List<I> items, Consumer<Part> sink) {
+        if (items.isEmpty()) {
+            return;
         }
-        Scatter<Integer, List<Part>> scatter = new Scatter<>(
-                node.scheduler(),
-                hedgePolicy,
-                this::orderReplicas,
-                (worker, shards) -> callWorker(worker, shards, probes, call));
-        scatter.streamReplies(allShards.stream().boxed().toList(), parts -> {
-            deadline.checkNotExpired();
-            parts.forEach(sink);
-        });
-    }
-
-    private List<String> orderReplicas(int shard) {
-        Blob blob = pinned.catalog()
-                .requireBlob(BlobNames.getShardName(pinned.version().buildId(), shard));
-        return node.peers().orderByHealth(latencies.orderReplicas(blob.replicas()));
-    }
-
-    private List<Part> callWorker(String worker, List<Integer> shards, List<Probe> probes, SearchCall call) {
+        long startNanos = deadline.getElapsedNanos();
+        callCount = 0;
+        maxWorkerNanos = 0;
         deadline.checkNotExpired();
-        BitSet workerShards = new BitSet();
-        shards.forEach(workerShards::set);
+        scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
+            deadline.checkNotExpired();
+            maxWorkerNanos = Math.max(maxWorkerNanos, reply.workerNanos);
+            reply.parts.forEach(sink);
+        });
+        steps.add(new Explanation.Step(
+                name, (deadline.getElapsedNanos() - startNanos) / 1e9, callCount, maxWorkerNanos / 1e9));
+    }
+
+    private static List<Target> listTargets(List<Probe> probes) {
+        Map<Integer, BitSet> shardsByReplica = new TreeMap<>();
+        for (Probe probe : probes) {
+            shardsByReplica
+                    .computeIfAbsent(probe.replicaIndex(), _ -> new BitSet())
+                    .or(probe.shards());
+        }
+        List<Target> targets = new ArrayList<>();
+        shardsByReplica.forEach((replicaIndex, shards) -> {
+            for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+                targets.add(new Target(shard, replicaIndex));
+            }
+        });
+        return targets;
+    }
+
+    private List<String> orderReplicas(Target target) {
+        return routes.orderReplicas(
+                catalog.requireBlob(BlobNames.getShardName(buildId, target.shard))
+                        .replicas(),
+                target.replicaIndex);
+    }
+
+    /** Returns an empty name for a shard without replicas, whose search then fails with its own message. */
+    private String getPreferredWorker(Target target) {
+        List<String> replicas = orderReplicas(target);
+        return replicas.isEmpty() ? "" : replicas.getFirst();
+    }
+
+    /** Sends the parts of {@code probes} that concern {@code targets}. */
+    private CompletableFuture<Reply> startCall(
+            String name,
+            List<Target> targets,
+            List<Probe> probes,
+            Function<SearchRequest, CompletableFuture<SearchReply>> sender) {
         List<Integer> probeIndexes = new ArrayList<>();
-        List<Probe> workerProbes = new ArrayList<>();
+        List<Probe> sentProbes = new ArrayList<>();
         for (int index = 0; index < probes.size(); index++) {
             Probe probe = probes.get(index);
-            if (probe.shards().intersects(workerShards)) {
-                BitSet commonShards = (BitSet) workerShards.clone();
-                commonShards.and(probe.shards());
+            BitSet shards = new BitSet();
+            for (Target target : targets) {
+                if (target.replicaIndex == probe.replicaIndex()
+                        && probe.shards().get(target.shard)) {
+                    shards.set(target.shard);
+                }
+            }
+            if (!shards.isEmpty()) {
                 probeIndexes.add(index);
-                workerProbes.add(new Probe(probe.query(), probe.bound(), commonShards));
+                sentProbes.add(probe.withShards(shards));
             }
         }
-        List<SearchResult> results = call.callWorker(
-                worker, new SearchRequest(pinned.version().buildId(), deadline.getRemainingNanos(), workerProbes));
-        List<Part> parts = new ArrayList<>();
-        for (int index = 0; index < workerProbes.size(); index++) {
-            parts.add(new Part(probeIndexes.get(index), workerProbes.get(index), worker, results.get(index)));
-        }
-        return parts;
+        callCount++;
+        return sender.apply(new SearchRequest(buildId, deadline.getRemainingNanos(), sentProbes))
+                .thenApply(reply -> {
+                    List<Part> parts = new ArrayList<>();
+                    for (int index = 0; index < sentProbes.size(); index++) {
+                        parts.add(new Part(
+                                probeIndexes.get(index),
+                                sentProbes.get(index),
+                                name,
+                                reply.results().get(index)));
+                    }
+                    return new Reply(parts, reply.workerNanos());
+                });
     }
 
-    /** The result of the probe at {@code probeIndex} on one worker, whose shards {@code probe} names. */
+    /** The result of the probe at {@code probeIndex} from one worker or relay, for the shards that {@code probe} names. */
     record Part(int probeIndex, Probe probe, String worker, SearchResult result) {}
 
-    @FunctionalInterface
-    private interface SearchCall {
-        List<SearchResult> callWorker(String worker, SearchRequest request);
-    }
+    /** A shard, for the probes with {@code replicaIndex}. */
+    private record Target(int shard, int replicaIndex) {}
+
+    private record Reply(List<Part> parts, long workerNanos) {}
 }

@@ -80,15 +80,19 @@ public final class QueryParser {
     /** Refuses {@code hitCount} hits for the {@code queryCount} queries of one request if they are too many. */
     static void checkHitCount(long hitCount, int queryCount, long version) {
         if (hitCount > Query.MAX_HIT_COUNT) {
-            String advice = queryCount > 1
-                    ? "send fewer queries at once"
-                    : "to page through them, repeat it with \"version\": " + version
-                            + " and a \"limit\", and set \"after_id\" to the largest id of the previous page";
-            throw new ApiException(
-                    ErrorCode.TOO_MANY_HITS,
-                    (queryCount > 1 ? "the batch" : "the query") + " has more than " + Query.MAX_HIT_COUNT + " hits; "
-                            + advice);
+            throw createHitCountError(queryCount, version);
         }
+    }
+
+    static ApiException createHitCountError(int queryCount, long version) {
+        String advice = queryCount > 1
+                ? "send fewer queries at once"
+                : "to page through them, repeat it with \"version\": " + version
+                        + " and a \"limit\", and set \"after_id\" to the largest id of the previous page";
+        return new ApiException(
+                ErrorCode.TOO_MANY_HITS,
+                (queryCount > 1 ? "the batch" : "the query") + " has more than " + Query.MAX_HIT_COUNT + " hits; "
+                        + advice);
     }
 
     /** Returns the queries of a batch, each with the version fields and the timeout of the batch. */

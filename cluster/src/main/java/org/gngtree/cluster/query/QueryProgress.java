@@ -1,8 +1,6 @@
 package org.gngtree.cluster.query;
 
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
@@ -16,7 +14,7 @@ final class QueryProgress {
     private final Query query;
     private final HitAccumulator accumulator;
     private final SearchCounts counts = new SearchCounts();
-    private final Set<String> workers = new HashSet<>();
+
     private final BitSet searchedShards = new BitSet();
     private final BitSet deferredShards = new BitSet();
 
@@ -36,7 +34,7 @@ final class QueryProgress {
         }
         deferredShards.andNot(part.probe().shards());
         searchedShards.or(part.probe().shards());
-        workers.add(part.worker());
+
         counts.addCounts(part.result().counts());
         accumulator.addHits(hits);
     }
@@ -66,13 +64,14 @@ final class QueryProgress {
         return accumulator.getHits();
     }
 
-    Explanation createExplanation(long versionRowCount) {
+    Explanation createExplanation(long versionRowCount, ProbeDispatcher dispatcher) {
         return new Explanation(
                 Math.max(0, versionRowCount - counts.getFilteredRowCount()),
                 counts.getFilteredRowCount(),
                 counts.getComparedRowCount(),
                 counts.getReadCount(),
                 searchedShards.cardinality(),
-                workers.size());
+                dispatcher.countWorkers(searchedShards),
+                dispatcher.getSteps());
     }
 }

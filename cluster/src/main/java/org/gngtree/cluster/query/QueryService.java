@@ -3,23 +3,21 @@ package org.gngtree.cluster.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.label.LabelLookup;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.rpc.Scatter;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -36,14 +34,15 @@ public final class QueryService {
     private final NodeContext node;
     private final ManifestCache manifests;
     private final LabelLookup labels;
-    private final WorkerLatencies latencies;
+    private final SearchRoutes routes;
     private final Semaphore largeSearchPermits;
 
     public QueryService(NodeContext node, ManifestCache manifests) {
         this.node = node;
         this.manifests = manifests;
         this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
-        this.latencies = new WorkerLatencies(node.scheduler());
+        this.routes = new SearchRoutes(node);
+        new SearchRelay(node, routes).registerHandler();
         this.largeSearchPermits =
                 new Semaphore(Math.clamp(node.settings().memoryBytes() / HEAP_BYTES_PER_LARGE_SEARCH, 2, 64));
     }
@@ -65,42 +64,68 @@ public final class QueryService {
 
     /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
     public Answer runScan(String dataset, QueryRequest request) {
+        return scanInput(dataset, List.of(request)).getFirst();
+    }
+
+    /** Like {@link #runScan}, with one pass for all queries. */
+    public List<Answer> runScanBatch(String dataset, QueryBatchRequest request) {
+        return scanInput(dataset, QueryParser.checkBatch(request));
+    }
+
+    private List<Answer> scanInput(String dataset, List<QueryRequest> requests) {
         long startNanoTime = node.scheduler().getNanoTime();
-        Query query = QueryParser.parseQuery(request);
-        PinnedVersion pinned = pinVersion(dataset, request, List.of(query));
-        Hits hits = scanInput(pinned, query);
-        QueryParser.checkHitCount(hits.ids().length, 1, pinned.version().number());
-        return createAnswer(pinned, hits, null, startNanoTime);
-    }
-
-    /** @param requests queries with the same version fields and timeout */
-    private List<Answer> answerInTime(String dataset, List<QueryRequest> requests) {
-        Deadline deadline = Deadline.start(node.scheduler(), requests.getFirst().timeoutSeconds());
-        CompletableFuture<List<Answer>> answers = node.tasks().forkTask(() -> searchIndex(dataset, requests, deadline));
-        if (!node.tasks().awaitDone(answers, deadline.timeout())) {
-            throw deadline.createError();
-        }
-        return Tasks.joinUnwrapped(answers);
-    }
-
-    private List<Answer> searchIndex(String dataset, List<QueryRequest> requests, Deadline deadline) {
         List<Query> queries = QueryParser.parseQueries(requests);
-        PinnedVersion pinned = pinVersion(dataset, requests.getFirst(), queries);
-        ManifestCache.LoadedManifest loaded =
-                manifests.getManifest(pinned.catalog(), pinned.version().buildId());
-        ProbeDispatcher dispatcher = new ProbeDispatcher(node, latencies, pinned, deadline);
-        List<QueryProgress> results = new IndexSearch(
-                        node.scheduler(), dispatcher, pinned.version().number(), largeSearchPermits)
-                .searchQueries(loaded.router(), queries);
+        PinnedVersion pinned = pinVersion(dataset, requests.getFirst());
+        checkDimensions(pinned, dataset, queries);
         List<Answer> answers = new ArrayList<>();
-        for (QueryProgress result : results) {
-            Explanation explanation =
-                    Objects.requireNonNullElse(requests.get(answers.size()).explain(), false)
-                            ? result.createExplanation(loaded.manifest().getRowCount())
-                            : null;
-            answers.add(createAnswer(pinned, result.getHits(), explanation, deadline.startNanoTime()));
+        for (Hits hits : InputScan.scanInput(node, pinned, queries)) {
+            answers.add(createAnswer(pinned, hits, null, startNanoTime));
         }
         return answers;
+    }
+
+    /**
+     * Runs on the caller's thread, which the transport wakes directly. Only the steps that can block beyond the deadline
+     * get another thread.
+     *
+     * @param requests queries with the same version fields and timeout
+     */
+    private List<Answer> answerInTime(String dataset, List<QueryRequest> requests) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        QueryRequest first = requests.getFirst();
+        try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())) {
+            List<Query> queries = QueryParser.parseQueries(requests);
+            PinnedVersion pinned = findLocalVersion(dataset, first)
+                    .orElseGet(() -> deadline.runInTime(() -> pinVersion(dataset, first)));
+            checkDimensions(pinned, dataset, queries);
+            long buildId = pinned.version().buildId();
+            ManifestCache.LoadedManifest loaded = manifests
+                    .findManifest(pinned.catalog(), buildId)
+                    .orElseGet(() -> deadline.runInTime(() -> manifests.getManifest(pinned.catalog(), buildId)));
+            ProbeDispatcher dispatcher = new ProbeDispatcher(node, routes, pinned.catalog(), buildId, deadline);
+            List<QueryProgress> results = new IndexSearch(
+                            node.scheduler(),
+                            deadline,
+                            dispatcher,
+                            pinned.version().number(),
+                            largeSearchPermits)
+                    .searchQueries(
+                            loaded.router(), queries, Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT));
+            Supplier<List<Answer>> answerSupplier = () -> {
+                List<Answer> answers = new ArrayList<>();
+                for (QueryProgress result : results) {
+                    Explanation explanation = Objects.requireNonNullElse(
+                                    requests.get(answers.size()).explain(), false)
+                            ? result.createExplanation(loaded.manifest().getRowCount(), dispatcher)
+                            : null;
+                    answers.add(createAnswer(pinned, result.getHits(), explanation, startNanoTime));
+                }
+                return answers;
+            };
+            return pinned.catalog().requireBuild(buildId).specification().labelled()
+                    ? deadline.runInTime(answerSupplier)
+                    : answerSupplier.get();
+        }
     }
 
     private Answer createAnswer(
@@ -114,9 +139,23 @@ public final class QueryService {
                 explanation);
     }
 
-    /** Returns the version that {@code request} selects, and checks that {@code queries} have its dimension. */
-    private PinnedVersion pinVersion(String dataset, QueryRequest request, List<Query> queries) {
-        PinnedVersion pinned = node.catalogClient().lookUp(catalog -> findVersion(catalog, dataset, request));
+    /** Returns what {@link #pinVersion} would return if that needs no call to a coordinator. */
+    private Optional<PinnedVersion> findLocalVersion(String dataset, QueryRequest request) {
+        try {
+            return node.catalogClient().isSynchronized()
+                    ? Optional.of(findVersion(node.getCatalog(), dataset, request))
+                    : Optional.empty();
+        } catch (ApiException error) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the version that {@code request} selects. */
+    private PinnedVersion pinVersion(String dataset, QueryRequest request) {
+        return node.catalogClient().lookUp(catalog -> findVersion(catalog, dataset, request));
+    }
+
+    private static void checkDimensions(PinnedVersion pinned, String dataset, List<Query> queries) {
         int dimension = pinned.catalog().requireDataset(dataset).dimension();
         for (int index = 0; index < queries.size(); index++) {
             if (queries.get(index).getDimension() != dimension) {
@@ -127,7 +166,6 @@ public final class QueryService {
                                 + dimension);
             }
         }
-        return pinned;
     }
 
     private static PinnedVersion findVersion(Catalog catalog, String dataset, QueryRequest request) {
@@ -139,22 +177,5 @@ public final class QueryService {
                     "min_version is " + minVersion + ", but the latest version is " + current.lastVersionNumber());
         }
         return new PinnedVersion(catalog, current.requireVersion(request.version()));
-    }
-
-    private Hits scanInput(PinnedVersion pinned, Query query) {
-        byte[] queryBytes = query.toBytes();
-        HitAccumulator accumulator = new HitAccumulator(query);
-        Scatter<Chunk, byte[]> scatter = new Scatter<>(
-                node.scheduler(),
-                HedgePolicy.BUILD,
-                chunk -> node.peers()
-                        .orderByHealth(
-                                pinned.catalog().requireBlob(chunk.blobName()).replicas()),
-                (worker, chunks) -> node.peers()
-                        .callNode(worker, SearchService.SCAN, new SearchService.ScanRequest(chunks, queryBytes)));
-        scatter.streamReplies(
-                pinned.catalog().getInput(pinned.version().buildId()),
-                reply -> accumulator.addHits(Hits.fromBytes(reply)));
-        return accumulator.getHits();
     }
 }

@@ -52,7 +52,7 @@ public final class QueryWarmUp {
         Hits part = new Hits(
                 random.longs(2 * HIT_COUNT, 0, 1L << 31).toArray(),
                 random.doubles(2 * HIT_COUNT).toArray());
-        copyThroughCodec(List.of(new SearchResult(part, new SearchCounts())), SearchCodecs.REPLY);
+        copyThroughCodec(new SearchReply(List.of(new SearchResult(part, new SearchCounts())), 1), SearchCodecs.REPLY);
         Hits hits = Hits.merge(query, List.of(part));
         return new Answer(1, hits.ids(), hits.squaredDistances(), random.nextDouble());
     }

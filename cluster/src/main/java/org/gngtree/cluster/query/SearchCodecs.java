@@ -12,12 +12,11 @@ import org.gngtree.core.search.SearchResult;
 
 /** The binary form of search messages, which are the most frequent ones in a cluster. */
 public final class SearchCodecs {
-    /** Layout: int64 build id, int64 timeout, then per probe: float64 bound, the query and the shards' bit set. */
+    /** Layout: int64 build id, int64 timeout, then per probe: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
-    /** Layout per probe: the counts, then the hits, which are empty if the probe was cancelled. */
-    public static final Codec<List<SearchResult>> REPLY =
-            new Codec<>(SearchCodecs::encodeReply, SearchCodecs::decodeReply);
+    /** Layout: int64 worker time, then per probe: the counts, then the hits, which are empty if the probe was cancelled. */
+    public static final Codec<SearchReply> REPLY = new Codec<>(SearchCodecs::encodeReply, SearchCodecs::decodeReply);
 
     private SearchCodecs() {}
 
@@ -25,13 +24,14 @@ public final class SearchCodecs {
         List<byte[]> fields = new ArrayList<>();
         for (Probe probe : request.probes()) {
             fields.add(probe.query().toBytes());
-            fields.add(probe.shards().toByteArray());
+            fields.add(encodeShards(probe.shards()));
         }
         ByteBuffer buffer =
-                Codec.allocateBulk(2 * Long.BYTES + request.probes().size() * Double.BYTES + sumSizes(fields));
+                Codec.allocateBulk(2 * Long.BYTES + request.probes().size() * (Double.BYTES + 1) + sumSizes(fields));
         buffer.putLong(request.buildId()).putLong(request.timeoutNanos());
         for (int index = 0; index < request.probes().size(); index++) {
-            buffer.putDouble(request.probes().get(index).bound());
+            Probe probe = request.probes().get(index);
+            buffer.putDouble(probe.bound()).put((byte) probe.replicaIndex());
             putField(buffer, fields.get(2 * index));
             putField(buffer, fields.get(2 * index + 1));
         }
@@ -45,18 +45,40 @@ public final class SearchCodecs {
         List<Probe> probes = new ArrayList<>();
         while (buffer.hasRemaining()) {
             double bound = buffer.getDouble();
-            probes.add(new Probe(Query.fromBytes(getField(buffer)), bound, BitSet.valueOf(getField(buffer))));
+            int replicaIndex = buffer.get();
+            probes.add(
+                    new Probe(Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
         return new SearchRequest(buildId, timeoutNanos, probes);
     }
 
-    private static byte[] encodeReply(List<SearchResult> results) {
+    /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */
+    private static byte[] encodeShards(BitSet shards) {
+        ByteBuffer buffer = ByteBuffer.allocate(shards.cardinality() * Integer.BYTES);
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            buffer.putInt(shard);
+        }
+        return buffer.array();
+    }
+
+    private static BitSet decodeShards(byte[] bytes) {
+        BitSet shards = new BitSet();
+        for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+            shards.set(buffer.getInt());
+        }
+        return shards;
+    }
+
+    private static byte[] encodeReply(SearchReply reply) {
+        List<SearchResult> results = reply.results();
         List<byte[]> fields = new ArrayList<>();
         for (SearchResult result : results) {
             Hits hits = result.hits();
             fields.add(hits == null ? new byte[0] : hits.toBytes());
         }
-        ByteBuffer buffer = Codec.allocateBulk(results.size() * SearchCounts.SERIALIZED_SIZE + sumSizes(fields));
+        ByteBuffer buffer =
+                Codec.allocateBulk(Long.BYTES + results.size() * SearchCounts.SERIALIZED_SIZE + sumSizes(fields));
+        buffer.putLong(reply.workerNanos());
         for (int index = 0; index < results.size(); index++) {
             results.get(index).counts().writeTo(buffer);
             putField(buffer, fields.get(index));
@@ -64,15 +86,16 @@ public final class SearchCodecs {
         return Codec.BULK.encoder().apply(buffer);
     }
 
-    private static List<SearchResult> decodeReply(byte[] bytes) {
+    private static SearchReply decodeReply(byte[] bytes) {
         ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
+        long workerNanos = buffer.getLong();
         List<SearchResult> results = new ArrayList<>();
         while (buffer.hasRemaining()) {
             SearchCounts counts = SearchCounts.readFrom(buffer);
             byte[] hits = getField(buffer);
             results.add(new SearchResult(hits.length == 0 ? null : Hits.fromBytes(hits), counts));
         }
-        return results;
+        return new SearchReply(results, workerNanos);
     }
 
     private static int sumSizes(List<byte[]> fields) {

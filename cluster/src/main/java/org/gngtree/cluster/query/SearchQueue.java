@@ -3,6 +3,7 @@ package org.gngtree.cluster.query;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -27,20 +28,17 @@ final class SearchQueue {
         this.maxWait = maxWait;
     }
 
-    /** Runs {@code search} as {@link Scheduler#runWork} does, or throws {@link ErrorCode#OVERLOADED}. */
-    <T> T runSearch(Scheduler.Work<T> search) {
+    /** Starts {@code search} as {@link Scheduler#startWork} does. */
+    <T> CompletableFuture<T> startSearch(Scheduler.Work<T> search) {
         long ticket = issueTicket();
-        try {
-            return scheduler.runWork(workClass, () -> {
-                removeTicket(ticket);
-                return search.run();
-            });
-        } finally {
+        return scheduler.startWork(workClass, () -> {
             removeTicket(ticket);
-        }
+            return search.run();
+        });
     }
 
-    private synchronized long issueTicket() {
+    /** Throws {@link ErrorCode#OVERLOADED} if a new request must be refused. */
+    synchronized void checkAdmission() {
         long nanoTime = scheduler.getNanoTime();
         if (!arrivalNanoTimes.isEmpty()
                 && nanoTime - arrivalNanoTimes.firstEntry().getValue() > maxWait.toNanos()) {
@@ -48,7 +46,10 @@ final class SearchQueue {
                     ErrorCode.OVERLOADED,
                     "a worker has searches that have waited over " + maxWait.toSeconds() + " s; retry later");
         }
-        arrivalNanoTimes.put(nextTicket, nanoTime);
+    }
+
+    private synchronized long issueTicket() {
+        arrivalNanoTimes.put(nextTicket, scheduler.getNanoTime());
         return nextTicket++;
     }
 

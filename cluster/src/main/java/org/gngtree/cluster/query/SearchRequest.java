@@ -3,7 +3,7 @@ package org.gngtree.cluster.query;
 import java.util.List;
 
 /**
- * All probes of one request for one worker.
+ * All probes of one request for one worker or relay.
  *
  * @param timeoutNanos how long the sender still waits; the worker then cancels the probes
  */

@@ -4,15 +4,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.BlobNames;
-import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.cluster.storage.ChunkReader;
-import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
@@ -20,14 +19,14 @@ import org.gngtree.core.search.SearchTask;
 import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.shard.Shard;
 
-/** The worker's side of a query: searches local shards, or scans local chunks. */
+/**
+ * The worker's side of a query. A search passes from the transport's thread to a search thread and back, without the
+ * virtual thread scheduler, which build transfers keep busy.
+ */
 public final class SearchService {
-    static final RpcMethod<SearchRequest, List<SearchResult>> SEARCH =
-            defineSearch("query.search", RpcMethod.Purpose.QUERY);
-    static final RpcMethod<SearchRequest, List<SearchResult>> SEARCH_LARGE =
+    static final RpcMethod<SearchRequest, SearchReply> SEARCH = defineSearch("query.search", RpcMethod.Purpose.QUERY);
+    static final RpcMethod<SearchRequest, SearchReply> SEARCH_LARGE =
             defineSearch("query.search-large", RpcMethod.Purpose.LARGE_QUERY);
-    static final RpcMethod<ScanRequest, byte[]> SCAN = RpcMethod.define(
-            "query.scan", RpcMethod.Purpose.QUERY, RpcMethod.LONG_TIMEOUT, ScanRequest.class, byte[].class);
 
     /** A range query that compares more rows than this on one worker is large, which also bounds the reply. */
     private static final int MAX_COMPARED_ROW_COUNT = 16_384;
@@ -37,6 +36,12 @@ public final class SearchService {
 
     /** A query with a small page compares few rows, but it can still read many. */
     private static final int MAX_READ_ROW_COUNT = 131_072;
+
+    /** A batch is divided among threads, which overlaps its reads. The probes of a slice share passes over the codes. */
+    private static final int MIN_SLICE_PROBE_COUNT = 6;
+
+    /** Slices beyond the core count. The thread pool has more, so that a single query never waits for a batch. */
+    private static final int EXTRA_SLICE_COUNT = 2;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -54,67 +59,87 @@ public final class SearchService {
 
     public void registerHandlers() {
         node.rpc()
-                .registerHandler(SEARCH, request -> searchShards(request, interactiveQueue, createSizeLimit(request)));
-        node.rpc().registerHandler(SEARCH_LARGE, request -> searchShards(request, largeQueue, _ -> false));
-        node.rpc().registerHandler(SCAN, this::scanChunks);
+                .registerAsyncHandler(
+                        SEARCH, request -> startSearch(request, interactiveQueue, createSizeLimit(request)));
+        node.rpc().registerAsyncHandler(SEARCH_LARGE, request -> startSearch(request, largeQueue, _ -> false));
+        InputScan.registerHandler(node, store);
         RowFetcher.registerHandler(node, store);
     }
 
-    private static RpcMethod<SearchRequest, List<SearchResult>> defineSearch(String name, RpcMethod.Purpose purpose) {
+    static RpcMethod<SearchRequest, SearchReply> defineSearch(String name, RpcMethod.Purpose purpose) {
         return new RpcMethod<>(name, purpose, Deadline.MAX_TIMEOUT, SearchCodecs.REQUEST, SearchCodecs.REPLY);
     }
 
-    private static Predicate<SearchCounts> createSizeLimit(SearchRequest request) {
-        int comparedRowLimit = Math.clamp(
+    /** Returns how many rows each range query of {@code request} may compare at the interactive priority. */
+    static int getRowLimit(SearchRequest request) {
+        return Math.clamp(
                 4L * MAX_COMPARED_ROW_COUNT / request.probes().size(), MIN_COMPARED_ROW_LIMIT, MAX_COMPARED_ROW_COUNT);
+    }
+
+    private static Predicate<SearchCounts> createSizeLimit(SearchRequest request) {
+        int comparedRowLimit = getRowLimit(request);
         return counts ->
                 counts.getComparedRowCount() > comparedRowLimit || counts.getReadRowCount() > MAX_READ_ROW_COUNT;
     }
 
     /** Cancels every probe at the request's timeout, and a range query once {@code isTooLarge} holds. */
-    private List<SearchResult> searchShards(
+    private CompletableFuture<SearchReply> startSearch(
             SearchRequest request, SearchQueue queue, Predicate<SearchCounts> isTooLarge) {
-        long endNanoTime = node.scheduler().getNanoTime() + request.timeoutNanos();
-        Predicate<SearchCounts> isExpired = _ -> node.scheduler().getNanoTime() - endNanoTime >= 0;
+        long startNanoTime = node.scheduler().getNanoTime();
+        Predicate<SearchCounts> isExpired =
+                _ -> node.scheduler().getNanoTime() - startNanoTime >= request.timeoutNanos();
         BitSet allShards = new BitSet();
         for (Probe probe : request.probes()) {
             allShards.or(probe.shards());
         }
-        int[] indexes = allShards.stream().toArray();
         List<String> names = new ArrayList<>();
-        for (int index : indexes) {
+        for (int index = allShards.nextSetBit(0); index >= 0; index = allShards.nextSetBit(index + 1)) {
             names.add(BlobNames.getShardName(request.buildId(), index));
         }
-        return shards.useShards(names, open -> {
-            List<SearchTask> tasks = new ArrayList<>();
-            for (Probe probe : request.probes()) {
-                List<Shard> probeShards = new ArrayList<>();
-                for (int position = 0; position < indexes.length; position++) {
-                    if (probe.shards().get(indexes[position])) {
-                        probeShards.add(open.get(position));
+        return shards.startWithShards(names, open -> {
+                    List<SearchTask> tasks = new ArrayList<>();
+                    for (Probe probe : request.probes()) {
+                        Predicate<SearchCounts> shouldCancel =
+                                probe.query() instanceof Query.Knn ? isExpired : isExpired.or(isTooLarge);
+                        tasks.add(new SearchTask(
+                                selectShards(probe, allShards, open), probe.query(), probe.bound(), shouldCancel));
                     }
-                }
-                Predicate<SearchCounts> shouldCancel =
-                        probe.query() instanceof Query.Knn ? isExpired : isExpired.or(isTooLarge);
-                tasks.add(new SearchTask(probeShards, probe.query(), probe.bound(), shouldCancel));
+                    return startSlices(tasks, queue);
+                })
+                .thenApply(results -> new SearchReply(results, node.scheduler().getNanoTime() - startNanoTime));
+    }
+
+    /** {@code open} has one shard for each bit of {@code allShards}. */
+    private static List<Shard> selectShards(Probe probe, BitSet allShards, List<Shard> open) {
+        List<Shard> selected = new ArrayList<>();
+        int index = -1;
+        for (Shard shard : open) {
+            index = allShards.nextSetBit(index + 1);
+            if (probe.shards().get(index)) {
+                selected.add(shard);
             }
-            return queue.runSearch(() -> ShardSearcher.runTasks(tasks));
-        });
+        }
+        return selected;
     }
 
-    private byte[] scanChunks(ScanRequest request) {
-        Query query = Query.fromBytes(request.query());
-        HitAccumulator accumulator = new HitAccumulator(query);
-        node.tasks().mapParallel(request.chunks(), node.scheduler().getCoreCount(), chunk -> {
-            accumulator.addHits(ChunkReader.readChunk(store, chunk, query.getDimension(), reader -> {
-                FullScan scan = new FullScan(query);
-                reader.forEachBlock(0, chunk.rowCount(), scan::addRows);
-                return scan.getHits();
-            }));
-            return true;
-        });
-        return accumulator.getHits().toBytes();
+    /** The future completes only after all slices that have started, because they use the open shards. */
+    private CompletableFuture<List<SearchResult>> startSlices(List<SearchTask> tasks, SearchQueue queue) {
+        int sliceCount = Math.clamp(
+                tasks.size() / MIN_SLICE_PROBE_COUNT, 1, node.scheduler().getCoreCount() + EXTRA_SLICE_COUNT);
+        List<Scheduler.Work<List<SearchResult>>> searches = new ArrayList<>();
+        for (int index = 0; index < sliceCount; index++) {
+            List<SearchTask> slice =
+                    tasks.subList(index * tasks.size() / sliceCount, (index + 1) * tasks.size() / sliceCount);
+            searches.add(() -> ShardSearcher.runTasks(slice));
+        }
+        queue.checkAdmission();
+        CompletableFuture<List<SearchResult>> results = queue.startSearch(searches.getFirst());
+        for (Scheduler.Work<List<SearchResult>> search : searches.subList(1, sliceCount)) {
+            results = results.thenCombine(
+                    queue.startSearch(search),
+                    (first, second) ->
+                            Stream.concat(first.stream(), second.stream()).toList());
+        }
+        return results;
     }
-
-    record ScanRequest(List<Chunk> chunks, byte[] query) {}
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -56,20 +57,49 @@ public final class ShardCache {
 
     /** Runs {@code search} on the named shards, which stay open until it returns. */
     public <T> T useShards(List<String> names, Function<List<Shard>, T> search) {
+        List<Entry> acquired = acquireEntries(names);
+        return Tasks.joinUnwrapped(
+                startWithEntries(acquired, shards -> CompletableFuture.completedFuture(search.apply(shards))));
+    }
+
+    /** Like {@link #useShards}, without blocking. The shards stay open until the future of {@code search} completes. */
+    <T> CompletableFuture<T> startWithShards(List<String> names, Function<List<Shard>, CompletableFuture<T>> search) {
+        List<Entry> acquired = new ArrayList<>();
+        for (String name : names) {
+            Entry entry = tryAcquireEntry(name);
+            if (entry == null) {
+                acquired.forEach(this::releaseEntry);
+                return node.tasks()
+                        .forkTask(() -> acquireEntries(names))
+                        .thenCompose(opened -> startWithEntries(opened, search));
+            }
+            acquired.add(entry);
+        }
+        return startWithEntries(acquired, search);
+    }
+
+    private <T> CompletableFuture<T> startWithEntries(
+            List<Entry> acquired, Function<List<Shard>, CompletableFuture<T>> search) {
+        List<Shard> shards = new ArrayList<>();
+        acquired.forEach(entry -> shards.add(entry.shard));
+        return CompletableFuture.completedFuture(shards).thenCompose(search).whenComplete((_, error) -> {
+            // The caller retries a failed set in halves, which eventually isolates the damaged shard.
+            if (error != null && error.getCause() instanceof UncheckedIOException ioError && acquired.size() == 1) {
+                store.markDamaged(acquired.getFirst().name, String.valueOf(ioError.getCause()));
+                evictEntry(acquired.getFirst());
+            }
+            acquired.forEach(this::releaseEntry);
+        });
+    }
+
+    private List<Entry> acquireEntries(List<String> names) {
         List<Entry> acquired = new ArrayList<>();
         try {
             names.forEach(name -> acquired.add(acquireEntry(name, Scheduler.WorkClass.DISK)));
-            List<Shard> shards = acquired.stream().map(entry -> entry.shard).toList();
-            return search.apply(shards);
-        } catch (UncheckedIOException error) {
-            // The caller retries a failed set in halves, which eventually isolates the damaged shard.
-            if (acquired.size() == 1) {
-                store.markDamaged(names.getFirst(), String.valueOf(error.getCause()));
-                evictEntry(acquired.getFirst());
-            }
-            throw error;
-        } finally {
+            return acquired;
+        } catch (RuntimeException error) {
             acquired.forEach(this::releaseEntry);
+            throw error;
         }
     }
 
@@ -125,23 +155,32 @@ public final class ShardCache {
 
     private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {
         while (true) {
-            long generation = store.getGeneration(name);
-            Entry entry;
-            synchronized (this) {
-                entry = entries.get(name);
-                if (entry != null && entry.generation == generation) {
-                    entry.referenceCount++;
-                    entry.hasBeenUsed = true;
-                    entry.lastUseNanoTime = node.scheduler().getNanoTime();
-                    return entry;
-                }
-            }
+            Entry entry = tryAcquireEntry(name);
             if (entry != null) {
-                // An open shard keeps reading a damaged file after a repair has replaced it.
-                evictEntry(entry);
+                return entry;
             }
             openShard(name, workClass, null);
         }
+    }
+
+    /** Returns null unless the shard is open. Does not block. */
+    private @Nullable Entry tryAcquireEntry(String name) {
+        long generation = store.getGeneration(name);
+        Entry entry;
+        synchronized (this) {
+            entry = entries.get(name);
+            if (entry != null && entry.generation == generation) {
+                entry.referenceCount++;
+                entry.hasBeenUsed = true;
+                entry.lastUseNanoTime = node.scheduler().getNanoTime();
+                return entry;
+            }
+        }
+        if (entry != null) {
+            // An open shard keeps reading a damaged file after a repair has replaced it.
+            evictEntry(entry);
+        }
+        return null;
     }
 
     /** Opens shard {@code name}, unless its entry is no longer {@code replaced}. */
@@ -221,12 +260,11 @@ public final class ShardCache {
             }
         }
         addResidentBytes(-entry.shard.getMemoryBytes());
-        Tasks.tryAction(
-                "Closing " + entry.name,
-                () -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
-                    entry.shard.close();
-                    return true;
-                }));
+        // The file is only read, so a failure to close it has no effect.
+        node.scheduler().startWork(Scheduler.WorkClass.DISK, () -> {
+            entry.shard.close();
+            return true;
+        });
     }
 
     private synchronized @Nullable Entry findEntry(String name) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -14,46 +15,62 @@ import org.gngtree.cluster.runtime.Scheduler;
 final class WorkerLatencies {
     static final HedgePolicy BASE_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
 
+    /** A relay hedges its own calls first, and a duplicate repeats the work of a whole group. */
+    static final HedgePolicy RELAY_HEDGE = new HedgePolicy(Duration.ofMillis(150), 4, Duration.ofMillis(450));
+
     private static final int SAMPLE_COUNT = 32;
+
+    /** One early hedge is earned by this many answered calls. */
+    private static final int CALLS_PER_HEDGE = 10;
+
+    private static final int MAX_SAVED_HEDGE_COUNT = 16;
     private static final long MAX_HEDGE_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** A call with this many probes may take twice as long as a call with one. */
     private static final int PROBES_PER_DELAY = 40;
 
     private final Scheduler scheduler;
+    private final HedgePolicy basePolicy;
     private final Map<String, Progress> progressByWorker = new ConcurrentHashMap<>();
     private final long[] recentNanos = new long[SAMPLE_COUNT];
     private int nextSample;
+    private int hedgeCredit = MAX_SAVED_HEDGE_COUNT * CALLS_PER_HEDGE;
     private volatile long medianNanos;
 
-    WorkerLatencies(Scheduler scheduler) {
+    WorkerLatencies(Scheduler scheduler, HedgePolicy basePolicy) {
+        this.basePolicy = basePolicy;
         this.scheduler = scheduler;
     }
 
     /** Runs {@code call}, which sends {@code probeCount} probes to {@code worker}, and records its timing. */
-    <T> T timeCall(String worker, int probeCount, Supplier<T> call) {
+    <T> CompletableFuture<T> timeCall(String worker, int probeCount, Supplier<CompletableFuture<T>> call) {
         long startNanoTime = scheduler.getNanoTime();
         progressByWorker.merge(
                 worker, new Progress(1, startNanoTime), (old, _) -> new Progress(old.pendingCount + 1, old.nanoTime));
-        try {
-            T reply = call.get();
-            addSample((long) ((scheduler.getNanoTime() - startNanoTime) / computeDelayFactor(probeCount)));
-            return reply;
-        } finally {
+        return call.get().whenComplete((_, error) -> {
+            long nanoTime = scheduler.getNanoTime();
+            if (error == null) {
+                addSample((long) ((nanoTime - startNanoTime) / computeDelayFactor(probeCount)));
+            }
             progressByWorker.computeIfPresent(
-                    worker,
-                    (_, old) ->
-                            old.pendingCount == 1 ? null : new Progress(old.pendingCount - 1, scheduler.getNanoTime()));
-        }
+                    worker, (_, old) -> old.pendingCount == 1 ? null : new Progress(old.pendingCount - 1, nanoTime));
+        });
+    }
+
+    /** Returns whether the budget allows one more hedge, and charges it. */
+    synchronized boolean tryAcquireHedge() {
+        boolean isAllowed = hedgeCredit >= CALLS_PER_HEDGE;
+        hedgeCredit -= isAllowed ? CALLS_PER_HEDGE : 0;
+        return isAllowed;
     }
 
     /** Returns a policy whose delays grow with the median call, so that hedging does not multiply an overload. */
     HedgePolicy createHedgePolicy(int probeCount) {
         double factor = computeDelayFactor(probeCount);
-        long maxDelayNanos = Math.clamp(4 * medianNanos, BASE_HEDGE.maxDelay().toNanos(), MAX_HEDGE_NANOS);
+        long maxDelayNanos = Math.clamp(4 * medianNanos, basePolicy.maxDelay().toNanos(), MAX_HEDGE_NANOS);
         return new HedgePolicy(
                 Duration.ofNanos((long) (getMinDelayNanos() * factor)),
-                BASE_HEDGE.medianFactor(),
+                basePolicy.medianFactor(),
                 Duration.ofNanos((long) (maxDelayNanos * factor)));
     }
 
@@ -74,7 +91,7 @@ final class WorkerLatencies {
     }
 
     private long getMinDelayNanos() {
-        return Math.clamp(2 * medianNanos, BASE_HEDGE.minDelay().toNanos(), MAX_HEDGE_NANOS / 2);
+        return Math.clamp(2 * medianNanos, basePolicy.minDelay().toNanos(), MAX_HEDGE_NANOS / 2);
     }
 
     private static double computeDelayFactor(int probeCount) {
@@ -82,6 +99,7 @@ final class WorkerLatencies {
     }
 
     private synchronized void addSample(long nanos) {
+        hedgeCredit = Math.min(hedgeCredit + 1, MAX_SAVED_HEDGE_COUNT * CALLS_PER_HEDGE);
         recentNanos[nextSample] = nanos;
         nextSample = (nextSample + 1) % SAMPLE_COUNT;
         if (nextSample % (SAMPLE_COUNT / 4) == 0) {

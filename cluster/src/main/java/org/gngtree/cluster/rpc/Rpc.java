@@ -13,7 +13,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
 
-/** Typed, blocking calls over a {@link Transport}. Every handler runs on its own thread. */
+/** Typed, blocking calls over a {@link Transport}. Every blocking handler runs on its own thread. */
 public final class Rpc {
     private static final Codec<ErrorReply> ERROR_CODEC = Codec.createCbor(ErrorReply.class);
     private static final byte ERROR_MARKER = 1;
@@ -23,6 +23,7 @@ public final class Rpc {
     private final Tasks tasks;
     private final TrafficMeter trafficMeter = new TrafficMeter();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Function<byte[], CompletableFuture<byte[]>>> asyncHandlers = new ConcurrentHashMap<>();
 
     public Rpc(String localAddress, Transport transport, Tasks tasks) {
         this.localAddress = localAddress;
@@ -46,11 +47,22 @@ public final class Rpc {
         });
     }
 
+    /** Registers a handler that runs on the transport's thread, so it must not block. Its traffic is not metered. */
+    public <Q, R> void registerAsyncHandler(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        asyncHandlers.put(
+                method.name(),
+                request -> handler.apply(method.requestCodec().decoder().apply(request))
+                        .thenApply(method.replyCodec().encoder()));
+    }
+
     /** Accepts requests, and serves them once {@code readiness} has completed. */
     public void startListening(CompletableFuture<?> readiness) {
-        transport.startListening((method, request) -> tasks.forkTask(() -> {
-                    readiness.join();
-                    return dispatchRequest(method, request);
+        transport.startListening((method, request) -> readiness
+                .thenCompose(_ -> {
+                    Function<byte[], CompletableFuture<byte[]>> asyncHandler = asyncHandlers.get(method);
+                    return asyncHandler != null
+                            ? asyncHandler.apply(request)
+                            : tasks.forkTask(() -> dispatchRequest(method, request));
                 })
                 .exceptionally(Rpc::encodeError));
     }
@@ -68,8 +80,7 @@ public final class Rpc {
         try {
             reply = future.join();
         } catch (CompletionException error) {
-            Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
-            throw new ApiException(ErrorCode.UNAVAILABLE, address + " is unreachable: " + cause.getMessage(), cause);
+            throw createUnreachableError(address, error);
         }
         if (address.equals(localAddress)) {
             // Cancels what the handler has counted.
@@ -81,6 +92,35 @@ public final class Rpc {
                         metered.getOwnerId(), method.purpose(), (long) requestBytes.length + reply.length);
             }
         }
+        return decodeReply(method, reply);
+    }
+
+    /**
+     * Like {@link #callAddress}, without blocking, metering or the method's timeout. The call still fails if the peer is
+     * silent. Dependent actions of the future must not block.
+     */
+    public <Q, R> CompletableFuture<R> startCall(String address, RpcMethod<Q, R> method, Q request) {
+        return transport
+                .sendRequest(
+                        address,
+                        method.purpose().lane,
+                        method.name(),
+                        method.requestCodec().encoder().apply(request))
+                .handle((reply, error) -> {
+                    if (error != null) {
+                        throw createUnreachableError(address, error);
+                    }
+                    return decodeReply(method, reply);
+                });
+    }
+
+    private static ApiException createUnreachableError(String address, Throwable error) {
+        Throwable cause =
+                error instanceof CompletionException ? Objects.requireNonNullElse(error.getCause(), error) : error;
+        return new ApiException(ErrorCode.UNAVAILABLE, address + " is unreachable: " + cause.getMessage(), cause);
+    }
+
+    private static <R> R decodeReply(RpcMethod<?, R> method, byte[] reply) {
         if (reply[reply.length - 1] == ERROR_MARKER) {
             ErrorReply error = ERROR_CODEC.decoder().apply(reply);
             throw new ApiException(error.code(), error.message());

@@ -11,14 +11,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Mailbox;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +38,11 @@ public final class Scatter<I, R> {
     private final Scheduler scheduler;
     private final HedgePolicy hedgePolicy;
     private final Function<I, List<String>> replicaFunction;
-    private final BiFunction<String, List<I>, R> call;
+    private final CallStarter<I, R> callStarter;
     private Consumer<String> stragglerListener = node -> {};
     private int maxGroupCount = Integer.MAX_VALUE;
+    private BooleanSupplier hedgeBudget = () -> true;
+    private @Nullable CompletableFuture<?> abortSignal;
 
     /**
      * Creates a scatter.
@@ -50,10 +55,35 @@ public final class Scatter<I, R> {
             HedgePolicy hedgePolicy,
             Function<I, List<String>> replicaFunction,
             BiFunction<String, List<I>, R> call) {
+        this(
+                (node, items) -> new Tasks(scheduler).forkTask(() -> call.apply(node, items)),
+                scheduler,
+                hedgePolicy,
+                replicaFunction);
+    }
+
+    /** Creates a scatter whose calls need no threads, because {@code callStarter} does not block. */
+    public Scatter(
+            CallStarter<I, R> callStarter,
+            Scheduler scheduler,
+            HedgePolicy hedgePolicy,
+            Function<I, List<String>> replicaFunction) {
         this.scheduler = scheduler;
         this.hedgePolicy = hedgePolicy;
         this.replicaFunction = replicaFunction;
-        this.call = call;
+        this.callStarter = callStarter;
+    }
+
+    /** Hedges a call before the policy's maximum delay only if {@code budget} grants it. Returns this scatter. */
+    public Scatter<I, R> limitHedging(BooleanSupplier budget) {
+        hedgeBudget = budget;
+        return this;
+    }
+
+    /** Stops waiting for replies once {@code signal} fails, and throws its error. Returns this scatter. */
+    public Scatter<I, R> abortOn(CompletableFuture<?> signal) {
+        abortSignal = signal;
+        return this;
     }
 
     /** Reports each node whose call is still running when its substitutes have finished. Returns this scatter. */
@@ -105,6 +135,12 @@ public final class Scatter<I, R> {
             }
         });
         return replies;
+    }
+
+    /** Starts to serve a list of items on a node. A failure of the call fails the future. */
+    @FunctionalInterface
+    public interface CallStarter<I, R> {
+        CompletableFuture<R> startCall(String node, List<I> items);
     }
 
     private final class Group {
@@ -160,6 +196,11 @@ public final class Scatter<I, R> {
             for (int slot = 0; slot < Math.min(topGroupCount, maxGroupCount); slot++) {
                 startWaitingGroup();
             }
+            if (abortSignal != null) {
+                mailbox.watchCall(abortSignal, _ -> {}, error -> {
+                    throw error;
+                });
+            }
             mailbox.runUntil(() -> coveredCount == topGroupCount, hedgePolicy.getCheckInterval(), this::hedgeGroups);
         }
 
@@ -199,8 +240,8 @@ public final class Scatter<I, R> {
         private void startGroup(Group group) {
             group.startNanoTime = scheduler.getNanoTime();
             groups.add(group);
-            mailbox.startCall(
-                    () -> call.apply(group.node, group.items),
+            mailbox.watchCall(
+                    callStarter.startCall(group.node, group.items),
                     reply -> {
                         finishedNanos.add(scheduler.getNanoTime() - group.startNanoTime);
                         coverGroup(group, List.of(reply));
@@ -276,11 +317,13 @@ public final class Scatter<I, R> {
         }
 
         private void hedgeGroups() {
-            long latestStartNanoTime = scheduler.getNanoTime()
-                    - hedgePolicy.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
+            long nanoTime = scheduler.getNanoTime();
+            long delayNanos = hedgePolicy.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
             groups.removeIf(group -> group.isSubstituted || !group.isNeeded());
             for (Group group : List.copyOf(groups)) {
-                if (group.startNanoTime - latestStartNanoTime < 0) {
+                long elapsedNanos = nanoTime - group.startNanoTime;
+                if (elapsedNanos > hedgePolicy.maxDelay().toNanos()
+                        || (elapsedNanos > delayNanos && hedgeBudget.getAsBoolean())) {
                     substituteGroup(group);
                 }
             }

@@ -26,15 +26,13 @@ public final class Mailbox {
 
     /** Runs {@code call} on a new thread, and then one of the two callbacks inside {@link #runUntil}. */
     public <R> void startCall(Supplier<R> call, Consumer<R> onSuccess, Consumer<ApiException> onFailure) {
-        scheduler.startThread(() -> {
-            try {
-                R result = call.get();
-                postEvent(() -> onSuccess.accept(result));
-            } catch (RuntimeException error) {
-                ApiException failure = Tasks.toApiException(error);
-                postEvent(() -> onFailure.accept(failure));
-            }
-        });
+        watchCall(new Tasks(scheduler).forkTask(call), onSuccess, onFailure);
+    }
+
+    /** Runs one of the two callbacks inside {@link #runUntil} once {@code call} has completed. */
+    public <R> void watchCall(CompletableFuture<R> call, Consumer<R> onSuccess, Consumer<ApiException> onFailure) {
+        call.whenComplete((result, error) -> postEvent(
+                error == null ? () -> onSuccess.accept(result) : () -> onFailure.accept(Tasks.toApiException(error))));
     }
 
     /** Runs callbacks, and {@code onTick} periodically, until {@code isDone} holds or one of them throws. */

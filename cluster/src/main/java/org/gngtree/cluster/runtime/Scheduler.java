@@ -1,6 +1,7 @@
 package org.gngtree.cluster.runtime;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,6 +39,11 @@ public interface Scheduler {
      * @throws UncheckedIOException if the work throws {@link IOException}
      */
     <T> T runWork(WorkClass workClass, Work<T> work);
+
+    /** Like {@link #runWork}, without waiting. Dependent actions of the future must not block. */
+    default <T> CompletableFuture<T> startWork(WorkClass workClass, Work<T> work) {
+        return new Tasks(this).forkTask(() -> runWork(workClass, work));
+    }
 
     /** Selects the thread pool and the operating system priority of a unit of work. */
     enum WorkClass {

@@ -53,6 +53,12 @@ public final class ManifestCache {
         return loadManifest(catalog.requireBlob(BlobNames.getManifestName(buildId)));
     }
 
+    /** Returns the same manifest as {@link #getManifest} if it is already loaded. Does not block. */
+    public Optional<LoadedManifest> findManifest(Catalog catalog, long buildId) {
+        return manifests.findValue(new ManifestKey(
+                buildId, catalog.requireBlob(BlobNames.getManifestName(buildId)).checksum()));
+    }
+
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
         return manifests.getValue(new ManifestKey(BlobNames.getOwnerId(blob.name()), blob.checksum()), () -> {

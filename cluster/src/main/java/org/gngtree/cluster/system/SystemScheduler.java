@@ -24,7 +24,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private static final int DISK_THREAD_COUNT = 16;
 
     /** More threads than cores let a short query overtake a long one and overlap reads of rows that are not cached. */
-    private static final int EXTRA_QUERY_THREAD_COUNT = 3;
+    private static final int EXTRA_QUERY_THREAD_COUNT = 7;
 
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final SecureRandom random = new SecureRandom();
@@ -99,7 +99,16 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public <T> T runWork(WorkClass workClass, Work<T> work) {
-        CompletableFuture<Outcome<T>> outcome = switch (workClass) {
+        return submitWork(workClass, work).join().getOrThrow();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> startWork(WorkClass workClass, Work<T> work) {
+        return submitWork(workClass, work).thenApply(Outcome::getOrThrow);
+    }
+
+    private <T> CompletableFuture<Outcome<T>> submitWork(WorkClass workClass, Work<T> work) {
+        return switch (workClass) {
             case QUERY -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), queryPool);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
             // Waking a virtual thread can start a carrier thread, which inherits the priority of the waker.
@@ -108,7 +117,6 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                 CompletableFuture.supplyAsync(() -> Outcome.capture(work), backgroundPool)
                         .thenApplyAsync(Function.identity(), timer);
         };
-        return outcome.join().getOrThrow();
     }
 
     /** Stops the pools after their queued work, and discards the timers. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -16,22 +18,27 @@ class OverloadTest {
     private static final List<String> REPLICAS = List.of("a", "b", "c");
 
     private final ManualScheduler scheduler = new ManualScheduler();
-    private final WorkerLatencies latencies = new WorkerLatencies(scheduler);
+    private final WorkerLatencies latencies = new WorkerLatencies(scheduler, WorkerLatencies.BASE_HEDGE);
 
     @Test
     void queueRefusesOnlyWhileASearchHasWaitedTooLong() {
         SearchQueue queue = new SearchQueue(scheduler, Scheduler.WorkClass.QUERY, Duration.ofSeconds(2));
         scheduler.delayNextWork(() -> {
             scheduler.advanceTime(Duration.ofSeconds(1));
-            assertThat(queue.runSearch(() -> "early")).isEqualTo("early");
+            queue.checkAdmission();
             scheduler.advanceTime(Duration.ofSeconds(2));
-            assertThatThrownBy(() -> queue.runSearch(() -> "late"))
+            assertThatThrownBy(queue::checkAdmission)
                     .isInstanceOfSatisfying(
                             ApiException.class,
                             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED));
         });
 
-        assertThat(queue.runSearch(() -> queue.runSearch(() -> "started"))).isEqualTo("started");
+        assertThat(queue.startSearch(() -> {
+                            queue.checkAdmission();
+                            return "started";
+                        })
+                        .join())
+                .isEqualTo("started");
     }
 
     @Test
@@ -41,7 +48,7 @@ class OverloadTest {
             assertThat(latencies.orderReplicas(REPLICAS)).isEqualTo(REPLICAS);
             scheduler.advanceTime(Duration.ofMillis(100));
             assertThat(latencies.orderReplicas(REPLICAS)).containsExactly("b", "c", "a");
-            return true;
+            return CompletableFuture.completedFuture(true);
         });
 
         assertThat(latencies.orderReplicas(REPLICAS)).isEqualTo(REPLICAS);
@@ -59,11 +66,24 @@ class OverloadTest {
                 .isEqualTo(new HedgePolicy(Duration.ofSeconds(1), 4, Duration.ofSeconds(2)));
     }
 
+    @Test
+    void hedgingBudgetIsAShareOfTheAnsweredCalls() {
+        while (latencies.tryAcquireHedge()) {
+            scheduler.advanceTime(Duration.ofMillis(1));
+        }
+        recordCalls(30, Duration.ofMillis(5));
+
+        assertThat(IntStream.range(0, 30)
+                        .filter(_ -> latencies.tryAcquireHedge())
+                        .count())
+                .isEqualTo(3);
+    }
+
     private void recordCalls(int callCount, Duration duration) {
         for (int call = 0; call < callCount; call++) {
             latencies.timeCall("a", 1, () -> {
                 scheduler.advanceTime(duration);
-                return true;
+                return CompletableFuture.completedFuture(true);
             });
         }
     }

@@ -166,6 +166,13 @@ final class ApiRoutes {
                 Route.createJson(
                                 "POST /v1/datasets/{name}/scan",
                                 request -> api.runScan(request.getString("name"), request.readJson(QueryRequest.class)))
+                        .withoutChanges(),
+                Route.createJson(
+                                "POST /v1/datasets/{name}/scan-batch",
+                                request -> Map.of(
+                                        "answers",
+                                        api.runScanBatch(
+                                                request.getString("name"), request.readJson(QueryBatchRequest.class))))
                         .withoutChanges());
     }
 

@@ -67,6 +67,7 @@ class ApiRoutesTest {
                     POST /v1/builds/5/cancel | '' | 200 | cancelBuild[5]
                     POST /v1/datasets/d/query | {"type":"knn","vector":[1],"min_version":2} | 200 | runQuery["d",{"type":"knn","vector":[1.0],"min_version":2}]
                     POST /v1/datasets/d/query-batch | {"queries":[{"k":1}],"version":2} | 200 | runQueryBatch["d",{"queries":[{"k":1}],"version":2}]
+                    POST /v1/datasets/d/scan-batch | {"queries":[{"k":1}],"version":2} | 200 | runScanBatch["d",{"queries":[{"k":1}],"version":2}]
                     GET /v1/datasets/d/rows/7 | '' | 200 | getRow["d",7]
                     POST /v1/datasets/d/scan | {"type":"box"} | 200 | runScan["d",{"type":"box"}]
                     POST /v1/datasets/d/verify | '' | 200 | verifyVersion["d",null]

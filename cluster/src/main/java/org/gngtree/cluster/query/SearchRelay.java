@@ -1,0 +1,91 @@
+package org.gngtree.cluster.query;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchCounts;
+import org.gngtree.core.search.SearchResult;
+import org.jspecify.annotations.Nullable;
+
+/** The inner level of the fan-out tree: runs another node's probes on the workers, and merges their results. */
+final class SearchRelay {
+    static final RpcMethod<SearchRequest, SearchReply> RELAY =
+            SearchService.defineSearch("query.relay", RpcMethod.Purpose.QUERY);
+
+    private static final QueryPlan DIRECT_PLAN = new QueryPlan(QueryPlan.FanOut.DIRECT, null);
+
+    private final NodeContext node;
+    private final SearchRoutes routes;
+
+    SearchRelay(NodeContext node, SearchRoutes routes) {
+        this.node = node;
+        this.routes = routes;
+    }
+
+    void registerHandler() {
+        node.rpc().registerHandler(RELAY, this::relayRequest);
+    }
+
+    private SearchReply relayRequest(SearchRequest request) {
+        List<MergedResult> merged = new ArrayList<>();
+        for (Probe probe : request.probes()) {
+            merged.add(new MergedResult(probe.query(), SearchService.getRowLimit(request)));
+        }
+        try (Deadline deadline =
+                new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
+            ProbeDispatcher dispatcher =
+                    new ProbeDispatcher(node, routes, findCatalog(request.buildId()), request.buildId(), deadline);
+            dispatcher.runProbes(
+                    "relay",
+                    request.probes(),
+                    DIRECT_PLAN,
+                    part -> merged.get(part.probeIndex()).addResult(part.result()));
+            List<SearchResult> results = new ArrayList<>();
+            merged.forEach(result -> results.add(result.getResult()));
+            return new SearchReply(results, dispatcher.getMaxWorkerNanos());
+        }
+    }
+
+    /** The sender can learn of a new version a moment before this node does. */
+    private Catalog findCatalog(long buildId) {
+        return node.catalogClient().lookUp(catalog -> {
+            catalog.requireBlob(BlobNames.getManifestName(buildId));
+            return catalog;
+        });
+    }
+
+    /** A probe counts as cancelled if any worker cancelled it, or if a range query has too many hits for one reply. */
+    private static final class MergedResult {
+        private final SearchCounts counts = new SearchCounts();
+        private final int hitLimit;
+        private @Nullable HitAccumulator accumulator;
+
+        MergedResult(Query query, int rangeHitLimit) {
+            hitLimit = query instanceof Query.Knn ? Query.MAX_K : rangeHitLimit;
+            accumulator = new HitAccumulator(query);
+        }
+
+        void addResult(SearchResult result) {
+            counts.addCounts(result.counts());
+            Hits hits = result.hits();
+            if (hits != null && accumulator != null) {
+                accumulator.addHits(hits);
+            }
+            if (hits == null || (accumulator != null && accumulator.getHitCount() > hitLimit)) {
+                accumulator = null;
+            }
+        }
+
+        SearchResult getResult() {
+            return new SearchResult(accumulator == null ? null : accumulator.getHits(), counts);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package org.gngtree.cluster.query;
+
+import java.util.List;
+import org.gngtree.core.search.SearchResult;
+
+/**
+ * The reply to a {@link SearchRequest}.
+ *
+ * @param results one per probe
+ * @param workerNanos the time from the arrival of the request to the end of the search; from a relay, its workers' longest
+ */
+public record SearchReply(List<SearchResult> results, long workerNanos) {}

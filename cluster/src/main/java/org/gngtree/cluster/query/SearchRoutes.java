@@ -1,0 +1,70 @@
+package org.gngtree.cluster.query;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.membership.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows about the ways to the workers, shared by all its queries. Thread-safe. */
+final class SearchRoutes {
+    private final NodeContext node;
+    private final WorkerLatencies workerLatencies;
+    private final WorkerLatencies relayLatencies;
+    private volatile @Nullable CachedGroups cachedGroups;
+
+    SearchRoutes(NodeContext node) {
+        this.node = node;
+        workerLatencies = new WorkerLatencies(node.scheduler(), WorkerLatencies.BASE_HEDGE);
+        relayLatencies = new WorkerLatencies(node.scheduler(), WorkerLatencies.RELAY_HEDGE);
+    }
+
+    WorkerLatencies getWorkerLatencies() {
+        return workerLatencies;
+    }
+
+    WorkerLatencies getRelayLatencies() {
+        return relayLatencies;
+    }
+
+    RelayGroups getRelayGroups(Catalog catalog) {
+        CachedGroups cached = cachedGroups;
+        if (cached == null || !cached.members.equals(catalog.members())) {
+            cached = new CachedGroups(catalog.members(), RelayGroups.create(catalog, node.getName()));
+            cachedGroups = cached;
+        }
+        return cached.groups;
+    }
+
+    /** By default, queries use relays once the workers exceed two levels of a reduce tree. */
+    boolean usesRelays(Catalog catalog, QueryPlan plan) {
+        int workerCount = getRelayGroups(catalog).getWorkerCount();
+        int fanOut = node.settings().reduceFanOut();
+        return switch (Objects.requireNonNullElse(plan.fanOut(), QueryPlan.FanOut.AUTOMATIC)) {
+            case AUTOMATIC -> workerCount > fanOut * fanOut;
+            case DIRECT -> false;
+            case RELAY -> workerCount > 0;
+        };
+    }
+
+    /** Returns {@code replicas}, starting at {@code replicaIndex}, with the unhealthy ones last. */
+    List<String> orderReplicas(List<String> replicas, int replicaIndex) {
+        List<String> rotated = replicas;
+        if (replicaIndex > 0) {
+            rotated = new ArrayList<>(replicas);
+            Collections.rotate(rotated, -replicaIndex);
+        }
+        return node.peers().orderByHealth(workerLatencies.orderReplicas(rotated));
+    }
+
+    List<String> orderRelays(List<String> relays) {
+        return node.peers().orderByHealth(relayLatencies.orderReplicas(relays));
+    }
+
+    private record CachedGroups(Map<String, Member> members, RelayGroups groups) {}
+}
