@@ -30,7 +30,7 @@ public record StepReport(Map<String, List<Long>> single, Map<String, List<Long>>
             Map<String, Histogram> figures = outcome.arrival().query().kind() == ProbeKind.BURST ? burst : single;
             recordFigure(figures, "server_ms", answer.serverSeconds() * 1e3);
             recordFigure(figures, "client_ms", outcome.getLatencyNanos() / 1e6 - answer.serverSeconds() * 1e3);
-            recordFigure(figures, "read_count", explanation.readCount());
+            recordFigure(figures, "read_count", (double) explanation.readCount());
             recordFigure(figures, "worker_count", explanation.workerCount());
             for (Explanation.Step step : explanation.steps()) {
                 recordFigure(figures, step.name() + "_ms", step.seconds() * 1e3);

@@ -54,7 +54,8 @@ class WindowReportTest {
         Map<String, Integer> groupSizes = new HashMap<>();
         report.groups().forEach((name, group) -> groupSizes.put(name, group.queryCount()));
         assertThat(groupSizes)
-                .isEqualTo(Map.of("knn", 2, "radius", 1, "repeated", 1, "unique", 2, "ordinary", 1, "burst", 1));
+                .isEqualTo(Map.of(
+                        "knn", 2, "single_knn", 1, "radius", 1, "repeated", 1, "unique", 2, "ordinary", 1, "burst", 1));
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.gngtree.cluster.query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -54,10 +55,14 @@ final class SearchRelay {
         }
     }
 
-    /** The sender can learn of a new version a moment before this node does. */
+    /** The sender can learn of a new version a moment before this node does, or of its removal a moment later. */
     private Catalog findCatalog(long buildId) {
         return node.catalogClient().lookUp(catalog -> {
-            catalog.requireBlob(BlobNames.getManifestName(buildId));
+            if (!catalog.blobs().containsKey(BlobNames.getManifestName(buildId))) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the version of build " + buildId + " is not retained on " + node.getName());
+            }
             return catalog;
         });
     }
