@@ -1,12 +1,12 @@
 package org.gngtree.system.check;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
@@ -16,43 +16,60 @@ import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 
 /**
- * Compares every answer with the full scan of the version that it names. Each version is a prefix of the dataset, so
- * one pass over the rows serves all versions, at a cost of distinct queries times rows.
+ * Compares every answer with the full scan of the version that it names. Each segment of the dataset is regenerated
+ * once, on all cores, and scanned for each distinct query; the scans of a version's segments are then merged.
  */
 final class AnswerCheck {
-    private static final int BLOCK_ROW_COUNT = 16_384;
-
+    private final Map<Long, BuildStatus> versions;
+    private final DatasetTimeline timeline;
     private final Report report;
-    private final Map<String, ReferenceScan> scans = new HashMap<>();
-    private final Map<Long, List<Comparison>> comparisonsByRowCount = new HashMap<>();
+    private final Map<RowSegment, Map<String, ReferenceScan>> scansBySegment = new HashMap<>();
+    private final Map<Long, Map<String, List<Comparison>>> comparisonsByRowCount = new TreeMap<>();
     private final Map<String, List<RealTimeOrder.Reading>> latestVersionsByEndpoint = new TreeMap<>();
 
-    AnswerCheck(Report report) {
+    AnswerCheck(Map<Long, BuildStatus> versions, DatasetTimeline timeline, Report report) {
+        this.versions = versions;
+        this.timeline = timeline;
         this.report = report;
     }
 
-    void checkAnswers(History history, Map<Long, BuildStatus> versions, DatasetRows rows) throws IOException {
+    void checkAnswers(History history) {
         for (Operation operation : history.findOperations(OperationType.QUERY)) {
             if (operation.hasSucceeded()) {
-                registerAnswer(operation, versions);
+                registerAnswer(operation);
             }
         }
         latestVersionsByEndpoint.forEach((endpoint, readings) ->
                 RealTimeOrder.checkMonotonic(readings, "the version of " + endpoint, Property.VERSION_ORDER, report));
-        rows.readBlocks(BLOCK_ROW_COUNT, block -> {
-            scans.values().parallelStream().forEach(scan -> scan.addRows(block));
-            long rowCount = block.getIds()[block.getRowCount() - 1] + 1;
-            comparisonsByRowCount.getOrDefault(rowCount, List.of()).parallelStream()
-                    .forEach(this::compareAnswer);
-            comparisonsByRowCount.remove(rowCount);
+        comparisonsByRowCount.forEach(this::registerScans);
+        scansBySegment.forEach((segment, scans) -> {
+            List<ReferenceScan> scanList = List.copyOf(scans.values());
+            segment.streamBlocks(history.header().dimension(), ScanBlock.ROW_COUNT)
+                    .parallel()
+                    .map(ScanBlock::new)
+                    .forEach(block -> scanList.forEach(scan -> scan.addRows(block)));
         });
-        comparisonsByRowCount.forEach((rowCount, comparisons) -> report.addViolation(
-                Property.ATOMIC_VERSIONS,
-                "%d answers come from a version with row_count %d, at which no append ends"
-                        .formatted(comparisons.size(), rowCount)));
+        comparisonsByRowCount.forEach((rowCount, comparisonsByQuery) -> timeline.findState(rowCount)
+                .ifPresent(rows -> comparisonsByQuery.entrySet().parallelStream()
+                        .forEach(entry -> compareAnswers(rows, entry.getKey(), entry.getValue()))));
     }
 
-    private void registerAnswer(Operation operation, Map<Long, BuildStatus> versions) {
+    private void registerScans(long rowCount, Map<String, List<Comparison>> comparisonsByQuery) {
+        Optional<DatasetRows> rows = timeline.findState(rowCount);
+        if (rows.isEmpty()) {
+            report.addViolation(
+                    Property.ATOMIC_VERSIONS,
+                    "answers come from a version with row_count %d, which the dataset never had".formatted(rowCount));
+            return;
+        }
+        for (RowSegment segment : rows.get().segments()) {
+            Map<String, ReferenceScan> scans = scansBySegment.computeIfAbsent(segment, _ -> new HashMap<>());
+            comparisonsByQuery.forEach((queryKey, comparisons) -> scans.computeIfAbsent(
+                    queryKey, _ -> new ReferenceScan(comparisons.getFirst().query())));
+        }
+    }
+
+    private void registerAnswer(Operation operation) {
         QueryRequest query = operation.parseBody(QueryRequest.class);
         Answer answer = operation.parseReply(Answer.class);
         report.countCase(Property.VERSION_ORDER);
@@ -81,30 +98,35 @@ final class AnswerCheck {
         }
         String queryKey =
                 Operation.MAPPER.writeValueAsString(query.withVersion(null).withMinVersion(null));
-        ReferenceScan scan = scans.computeIfAbsent(queryKey, _ -> new ReferenceScan(query));
+        comparisonsByRowCount
+                .computeIfAbsent(build.rowCount(), _ -> new HashMap<>())
+                .computeIfAbsent(queryKey, _ -> new ArrayList<>())
+                .add(new Comparison(operation, query, answer));
+    }
+
+    /** Checks the answers to one query from the versions that consist of {@code rows}. */
+    private void compareAnswers(DatasetRows rows, String queryKey, List<Comparison> comparisons) {
+        QueryRequest query = comparisons.getFirst().query();
         Property property =
                 Property.valueOf("EXACT_" + Objects.requireNonNull(query.type()).toUpperCase(Locale.ROOT));
-        comparisonsByRowCount
-                .computeIfAbsent(build.rowCount(), _ -> new ArrayList<>())
-                .add(new Comparison(operation, answer, scan, property));
-    }
-
-    private void compareAnswer(Comparison comparison) {
-        // An empty answer is checked too, but proves too little to count as a case.
-        if (comparison.answer().ids().length > 0) {
-            report.countCase(comparison.property());
+        ReferenceScan scan = new ReferenceScan(query);
+        for (RowSegment segment : rows.segments()) {
+            scan.addHits(Objects.requireNonNull(
+                    scansBySegment.getOrDefault(segment, Map.of()).get(queryKey)));
         }
-        comparison
-                .scan()
-                .findDifference(comparison.answer())
-                .ifPresent(difference -> report.addViolation(
-                        comparison.property(),
-                        "version %d: %s %s"
-                                .formatted(
-                                        comparison.answer().version(),
-                                        difference,
-                                        comparison.operation().describeExchange())));
+        for (Comparison comparison : comparisons) {
+            // An empty answer is checked too, but proves too little to count as a case.
+            if (comparison.answer().ids().length > 0) {
+                report.countCase(property);
+            }
+            scan.findDifference(comparison.answer())
+                    .ifPresent(difference -> report.addViolation(property, comparison.describeDifference(difference)));
+        }
     }
 
-    private record Comparison(Operation operation, Answer answer, ReferenceScan scan, Property property) {}
+    private record Comparison(Operation operation, QueryRequest query, Answer answer) {
+        String describeDifference(String difference) {
+            return "version %d: %s %s".formatted(answer.version(), difference, operation.describeExchange());
+        }
+    }
 }

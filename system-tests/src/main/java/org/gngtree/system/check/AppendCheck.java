@@ -1,40 +1,26 @@
 package org.gngtree.system.check;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.system.history.Call;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
-import org.gngtree.system.history.RowBatch;
 
-/**
- * Checks every reported row count against the appends. They are sequential, so a count must be the sum of a prefix of
- * them: at least those acknowledged before the read, and at most those invoked before it returned.
- */
+/** Checks every reported row count against the states that the dataset can have had during the read. */
 final class AppendCheck {
     private final History history;
+    private final DatasetTimeline timeline;
     private final Report report;
-    private final List<Call> appends;
 
-    AppendCheck(History history, Report report) {
+    AppendCheck(History history, DatasetTimeline timeline, Report report) {
         this.history = history;
+        this.timeline = timeline;
         this.report = report;
-        this.appends = history.findCalls(OperationType.GENERATE, OperationType.COMMIT_IMPORT).stream()
-                .filter(call -> !call.wasRefused())
-                .toList();
-    }
-
-    /** Returns the rows that the dataset must hold, in id order. The last batch may be unacknowledged. */
-    DatasetRows getRows() {
-        return new DatasetRows(
-                history.header().dimension(),
-                appends.stream().map(AppendCheck::getBatch).toList());
     }
 
     void checkRowCounts() {
+        List<Call> appends = timeline.getChanges();
         for (Operation operation : history.operations()) {
             operation
                     .parseDataset()
@@ -58,18 +44,9 @@ final class AppendCheck {
     }
 
     private void checkRowCount(long rowCount, long invokedMicros, Operation operation) {
-        List<Long> allowedCounts = new ArrayList<>(List.of(0L));
-        for (Call append : appends) {
-            if (append.getFirstAttempt().invokedMicros() > operation.completedMicros()) {
-                break;
-            }
-            long endRow = allowedCounts.getLast() + getBatch(append).rowCount();
-            if (append.getAcknowledgedMicros() < invokedMicros
-                    || append.getFirstAttempt().callId() == operation.callId()) {
-                allowedCounts.clear();
-            }
-            allowedCounts.add(endRow);
-        }
+        List<Long> allowedCounts = timeline.listVisibleStates(invokedMicros, operation).stream()
+                .map(DatasetRows::getRowCount)
+                .toList();
         if (!allowedCounts.contains(rowCount)) {
             report.addViolation(
                     Property.DURABLE_APPENDS,
@@ -80,9 +57,5 @@ final class AppendCheck {
 
     private static boolean isAcknowledgedBefore(Call append, Operation operation) {
         return append.getAcknowledgedMicros() < operation.invokedMicros();
-    }
-
-    private static RowBatch getBatch(Call append) {
-        return Objects.requireNonNull(append.getFirstAttempt().request().rows());
     }
 }

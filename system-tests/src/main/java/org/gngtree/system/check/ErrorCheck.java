@@ -80,6 +80,7 @@ final class ErrorCheck {
                     COMMIT_IMPORT,
                     GENERATE,
                     GET_DATASET,
+                    GET_ROW,
                     ROLLBACK,
                     SUBMIT_BUILD,
                     GET_BUILD,

@@ -25,13 +25,21 @@ public final class HistoryChecker {
         Report report = new Report();
         report.addNote(summarizeOperations(history));
 
-        AppendCheck appends = new AppendCheck(history, report);
-        appends.checkRowCounts();
+        EarlierBuilds earlierBuilds = EarlierBuilds.read(history);
+        boolean isRebuild = history.header().existingRows() != null;
+        if (isRebuild) {
+            report.addNote("one rebuild of an existing dataset; the digest's reference is the earlier build");
+            report.skipProperty(Property.DURABLE_APPENDS);
+            report.expectSingleCase(Property.REPRODUCIBLE_DIGEST, Property.DURABLE_BUILDS, Property.IDEMPOTENT_RETRIES);
+        }
+
+        DatasetTimeline timeline = new DatasetTimeline(history);
+        new AppendCheck(history, timeline, report).checkRowCounts();
 
         SortedMap<Long, List<BuildObservation>> builds = BuildObservation.groupByBuild(history);
         builds.values().forEach(observations -> ProgressCheck.checkBuild(observations, report));
         SubmissionCheck submissions = new SubmissionCheck(history, builds, report);
-        submissions.checkRetries();
+        submissions.checkRetries(earlierBuilds);
         submissions.checkAcknowledgedBuilds(options.allowFailedBuilds());
 
         VersionCheck versions = new VersionCheck(history, builds, report);
@@ -48,20 +56,22 @@ public final class HistoryChecker {
         options.windows().forEach(window -> AvailabilityCheck.checkWindow(history, window, errors, report));
 
         checkFiles(options.listings(), committedBuilds.keySet(), report);
-        new AnswerCheck(report).checkAnswers(history, versions.getVersions(), appends.getRows());
+        new AnswerCheck(versions.getVersions(), timeline, report).checkAnswers(history);
         for (BuildStatus build : committedBuilds.values()) {
-            checkDigest(build, appends.getRows(), oracle, report);
+            if (!earlierBuilds.containsBuild(build.id())) {
+                checkDigest(build, timeline, isRebuild ? earlierBuilds::findDigest : oracle, report);
+            }
         }
         return report;
     }
 
-    private static void checkDigest(BuildStatus build, DatasetRows rows, DigestOracle oracle, Report report)
+    private static void checkDigest(BuildStatus build, DatasetTimeline timeline, DigestOracle oracle, Report report)
             throws IOException {
         report.countCase(Property.REPRODUCIBLE_DIGEST);
-        Optional<DatasetRows> input = rows.findPrefix(build.rowCount());
+        Optional<DatasetRows> input = timeline.findState(build.rowCount());
         String expected = input.isPresent()
                 ? oracle.computeDigest(input.get(), build.seed(), build.leafSize())
-                : "none, because no append ends at row_count " + build.rowCount();
+                : "none, because the dataset never had row_count " + build.rowCount();
         if (!expected.equals(build.treeDigest())) {
             report.addViolation(
                     Property.REPRODUCIBLE_DIGEST,

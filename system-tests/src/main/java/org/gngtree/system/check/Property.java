@@ -11,7 +11,7 @@ public enum Property {
     EXACT_BOX("P3", "a box answer equals the full scan of its version", 10),
     EXPLICIT_ERRORS("P3", "an error is a problem object: 503, or a 4xx that the request deserves", 0),
     AVAILABLE_QUERIES("P1", "queries succeed in the given time windows", 10),
-    REPRODUCIBLE_DIGEST("P4", "a committed digest equals that of the single-process build", 2),
+    REPRODUCIBLE_DIGEST("P4", "a committed digest equals that of the reference build", 2),
     DURABLE_APPENDS("P5", "an acknowledged import or generate stays, whole and once", 2),
     DURABLE_BUILDS("P5", "an acknowledged build stays listed, and commits unless it is cancelled", 2),
     IDEMPOTENT_RETRIES("P5", "a repeated submission or import creates one build or session", 2),

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reference answer to one query, written from the specification and sharing no code with the search: squared
- * distances summed in float64 in dimension order, ties by ascending id, inclusive bounds. Rows must arrive in id order.
+ * distances summed in float64 in dimension order, ties by ascending id, inclusive bounds. Rows may arrive in
+ * any order and from several threads.
  */
 public final class ReferenceScan {
+    private static final Comparator<Hit> ID_ORDER = Comparator.comparingLong(Hit::id);
     private static final Comparator<Hit> ANSWER_ORDER =
-            Comparator.comparingDouble(Hit::squaredDistance).thenComparingLong(Hit::id);
+            Comparator.comparingDouble(Hit::squaredDistance).thenComparing(ID_ORDER);
 
     private final boolean isKnn;
     private final boolean isBox;
@@ -25,8 +27,13 @@ public final class ReferenceScan {
     private final float[] upper;
     private final long afterId;
     private final int maxHitCount;
-    private final PriorityQueue<Hit> hits = new PriorityQueue<>(ANSWER_ORDER.reversed());
-    private double maxSquaredDistance;
+
+    /** The head is the hit that is dropped first: the farthest one for kNN, and the greatest id for a page. */
+    private final PriorityQueue<Hit> hits;
+
+    // Both bounds only decrease, so a thread that reads an old value does needless work but misses no hit.
+    private volatile double maxSquaredDistance;
+    private volatile long maxId = Long.MAX_VALUE;
 
     public ReferenceScan(QueryRequest query) {
         isKnn = "knn".equals(query.type());
@@ -36,27 +43,39 @@ public final class ReferenceScan {
         upper = roundToFloats(query.upper());
         afterId = Objects.requireNonNullElse(query.afterId(), -1L);
         maxHitCount = Objects.requireNonNullElse(isKnn ? query.k() : query.limit(), Integer.MAX_VALUE);
+        hits = new PriorityQueue<>((isKnn ? ANSWER_ORDER : ID_ORDER).reversed());
         maxSquaredDistance = query.radius() == null ? Double.POSITIVE_INFINITY : query.radius() * query.radius();
     }
 
-    public void addRows(RowBlock rows) {
-        for (int rowIndex = 0; rowIndex < rows.getRowCount() && (isKnn || hits.size() < maxHitCount); rowIndex++) {
-            long id = rows.getIds()[rowIndex];
-            int offset = rowIndex * rows.getDimension();
-            if (id <= afterId || (isBox && !isInsideBox(rows.getValues(), offset))) {
-                continue;
-            }
-            double squaredDistance = computeSquaredDistance(rows.getValues(), offset);
-            if (squaredDistance <= maxSquaredDistance) {
-                hits.add(new Hit(id, squaredDistance));
-                if (hits.size() > maxHitCount) {
-                    hits.remove();
+    /** The rows within {@code block} must be in id order. */
+    public void addRows(ScanBlock block) {
+        RowBlock rows = block.getRows();
+        if (rows.getIds()[0] > maxId) {
+            return;
+        }
+        if (isBox) {
+            for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+                if (isInsideBox(rows.getValues(), rowIndex * lower.length)) {
+                    addHit(new Hit(rows.getIds()[rowIndex], 0));
                 }
-                if (isKnn && hits.size() == maxHitCount) {
-                    maxSquaredDistance = hits.element().squaredDistance();
+            }
+            return;
+        }
+        double[] prefixSums = block.computePrefixSums(vector);
+        double bound = maxSquaredDistance;
+        for (int rowIndex = 0; rowIndex < prefixSums.length; rowIndex++) {
+            if (prefixSums[rowIndex] <= bound) {
+                double sum = completeSum(prefixSums[rowIndex], rows.getValues(), rowIndex * vector.length, bound);
+                if (sum <= bound) {
+                    addHit(new Hit(rows.getIds()[rowIndex], sum));
                 }
             }
         }
+    }
+
+    /** Adds the hits of a finished scan of other rows with the same query. */
+    void addHits(ReferenceScan other) {
+        other.hits.forEach(this::addHit);
     }
 
     /** Returns how {@code answer} differs from the scan of the rows added so far, if it does. */
@@ -79,10 +98,27 @@ public final class ReferenceScan {
         return Optional.empty();
     }
 
-    /** Stops once the sum exceeds the bound. That is exact, because adding a square never lowers a float64 sum. */
-    private double computeSquaredDistance(float[] values, int offset) {
-        double sum = 0;
-        for (int axis = 0; axis < vector.length && sum <= maxSquaredDistance; axis++) {
+    private void addHit(Hit hit) {
+        if (hit.id() <= afterId) {
+            return;
+        }
+        synchronized (hits) {
+            hits.add(hit);
+            if (hits.size() > maxHitCount) {
+                Hit dropped = hits.remove();
+                if (isKnn) {
+                    maxSquaredDistance = hits.element().squaredDistance();
+                } else {
+                    maxId = Math.min(maxId, dropped.id());
+                }
+            }
+        }
+    }
+
+    /** Stops once the sum exceeds {@code bound}. That is exact, because adding a square never lowers a float64 sum. */
+    private double completeSum(double prefixSum, float[] values, int offset, double bound) {
+        double sum = prefixSum;
+        for (int axis = ScanBlock.getPrefixLength(vector.length); axis < vector.length && sum <= bound; axis++) {
             double difference = (double) values[offset + axis] - (double) vector[axis];
             sum += difference * difference;
         }

@@ -15,6 +15,7 @@ public final class Report {
     private final Map<Property, Long> caseCounts = new EnumMap<>(Property.class);
     private final Map<Property, List<String>> violations = new EnumMap<>(Property.class);
     private final Set<Property> skippedProperties = new HashSet<>();
+    private final Set<Property> singleCaseProperties = new HashSet<>();
     private final List<String> notes = new ArrayList<>();
 
     synchronized void countCase(Property property) {
@@ -30,6 +31,11 @@ public final class Report {
         skippedProperties.add(property);
     }
 
+    /** Marks properties of which the workload has exactly one case. */
+    synchronized void expectSingleCase(Property... properties) {
+        singleCaseProperties.addAll(List.of(properties));
+    }
+
     synchronized void addNote(String note) {
         notes.add(note);
     }
@@ -42,7 +48,7 @@ public final class Report {
     public synchronized List<Property> getUnsupportedProperties() {
         return Arrays.stream(Property.values())
                 .filter(property -> !skippedProperties.contains(property))
-                .filter(property -> caseCounts.getOrDefault(property, 0L) < property.getMinCaseCount())
+                .filter(property -> caseCounts.getOrDefault(property, 0L) < getMinCaseCount(property))
                 .toList();
     }
 
@@ -67,10 +73,14 @@ public final class Report {
             messages.stream().limit(PRINTED_VIOLATION_COUNT).forEach(message -> lines.add("  " + message));
         });
         for (Property property : getUnsupportedProperties()) {
-            lines.add("%s: needs at least %d cases".formatted(property, property.getMinCaseCount()));
+            lines.add("%s: needs at least %d cases".formatted(property, getMinCaseCount(property)));
         }
         lines.add(hasPassed() ? "PASSED" : "FAILED");
         return String.join("\n", lines);
+    }
+
+    private int getMinCaseCount(Property property) {
+        return singleCaseProperties.contains(property) ? 1 : property.getMinCaseCount();
     }
 
     private String getVerdict(Property property) {

@@ -26,7 +26,7 @@ final class SubmissionCheck {
         this.report = report;
     }
 
-    void checkRetries() {
+    void checkRetries(EarlierBuilds earlierBuilds) {
         for (Call call : history.findCalls(OperationType.SUBMIT_BUILD, OperationType.BEGIN_IMPORT)) {
             Set<Long> ids = new TreeSet<>();
             call.getSuccesses()
@@ -50,7 +50,7 @@ final class SubmissionCheck {
                         call.getFirstAttempt().parseBody(BuildRequest.class).seed()));
         builds.forEach((buildId, observations) -> {
             long seed = observations.getFirst().status().seed();
-            if (!unusedSeeds.remove(seed)) {
+            if (!earlierBuilds.containsBuild(buildId) && !unusedSeeds.remove(seed)) {
                 report.addViolation(
                         Property.IDEMPOTENT_RETRIES,
                         "build %d with seed %d has no submission of its own".formatted(buildId, seed));

@@ -27,6 +27,9 @@ final class VersionCheck {
                 .flatMap(List::stream)
                 .filter(observation -> observation.status().state() == BuildState.COMMITTED)
                 .forEach(this::registerCommit);
+        history.findInspection(OperationType.GET_DATASET)
+                .flatMap(Operation::parseDataset)
+                .ifPresent(this::registerEarlierRollbacks);
         history.findCalls(OperationType.ROLLBACK)
                 .forEach(call -> call.findAcknowledgement().ifPresent(this::registerRollback));
     }
@@ -107,6 +110,15 @@ final class VersionCheck {
         checkVersion(
                 new DatasetStatus.Version(build.version(), build.id(), build.rowCount(), build.treeDigest()),
                 observation.operation());
+    }
+
+    private void registerEarlierRollbacks(DatasetStatus dataset) {
+        for (DatasetStatus.Version version : dataset.versions()) {
+            versions.values().stream()
+                    .filter(build -> build.id() == version.buildId())
+                    .findFirst()
+                    .ifPresent(build -> versions.putIfAbsent(version.version(), build));
+        }
     }
 
     private void registerRollback(Operation acknowledgement) {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "history",
         description = "Records the requests and replies of a workload, and checks them against the promises.",
-        subcommands = {RecordCommand.class, CheckCommand.class})
+        subcommands = {RecordCommand.class, RecordRebuildCommand.class, CheckCommand.class})
 public final class HistoryCommand {
     @Option(names = "--help", usageHelp = true, scope = CommandLine.ScopeType.INHERIT, description = "Shows help.")
     boolean help;

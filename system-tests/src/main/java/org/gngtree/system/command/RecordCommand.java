@@ -1,21 +1,19 @@
 package org.gngtree.system.command;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.system.history.HistoryHeader;
 import org.gngtree.system.history.HistoryWriter;
-import org.gngtree.system.workload.ClusterAccess;
+import org.gngtree.system.history.RowBatch;
 import org.gngtree.system.workload.Workload;
 import org.gngtree.system.workload.WorkloadOptions;
-import org.jspecify.annotations.Nullable;
+import org.gngtree.system.workload.WriteOptions;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs the workload against a cluster while something else injects faults. */
@@ -25,19 +23,8 @@ import picocli.CommandLine.Option;
         description = "Creates a dataset, commits a first version, runs the clients for the duration, "
                 + "and then waits for open calls and builds and reads the final state.")
 final class RecordCommand implements Callable<Integer> {
-    @Option(names = "--endpoint", required = true, split = ",", description = "Base URLs of the nodes.")
-    List<String> endpoints = List.of();
-
-    @Option(names = "--token-file", description = "File with the admin token. Default: variable GNGTREE_TOKEN.")
-    @Nullable
-    Path tokenFile;
-
-    @Option(names = "--ca-certificate", defaultValue = "${env:GNGTREE_CA_CERTIFICATE}", description = "PEM file.")
-    @Nullable
-    Path caCertificate;
-
-    @Option(names = "--output", description = "The history file to write.")
-    Path output = Path.of("history.jsonl");
+    @Mixin
+    RecorderOptions common = new RecorderOptions();
 
     @Option(names = "--dataset", description = "The name of a dataset that does not exist yet.")
     String dataset = "history-" + Instant.now().getEpochSecond();
@@ -54,17 +41,8 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--append-rows", description = "Mean row count of each later append.")
     int appendRowCount = 2_000;
 
-    @Option(names = "--dimension", description = "Values per row.")
-    int dimension = 64;
-
     @Option(names = "--leaf-size", description = "Leaf size of the builds.")
     int leafSize = BuildRequest.DEFAULT_LEAF_SIZE;
-
-    @Option(names = "--queries-per-second", description = "Upper limit of the total query rate.")
-    double queriesPerSecond = 50;
-
-    @Option(names = "--probes", description = "Distinct query vectors. The check takes probes times rows.")
-    int probeCount = 200;
 
     @Option(names = "--write-interval-seconds", description = "Mean pause between appends and between builds.")
     int writeIntervalSeconds = 2;
@@ -72,44 +50,27 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--write-timeout-seconds", description = "Timeout of one attempt to write or verify.")
     int writeTimeoutSeconds = 60;
 
-    @Option(names = "--settle-timeout-seconds", description = "Timeout of the first build and of the final calls.")
-    int settleTimeoutSeconds = 600;
-
     @Option(names = "--seed", description = "Seed of the rows and of the clients' choices.")
     long seed = 1;
 
     @Override
     public Integer call() throws IOException, InterruptedException, TimeoutException {
-        String token = tokenFile == null
-                ? System.getenv("GNGTREE_TOKEN")
-                : Files.readString(tokenFile).strip();
-        WorkloadOptions options = new WorkloadOptions(
+        WorkloadOptions options = common.createWorkloadOptions(
                 dataset,
-                seed,
-                clientCount,
-                dimension,
-                rowCount,
-                appendRowCount,
-                leafSize,
-                queriesPerSecond,
-                probeCount,
-                Duration.ofSeconds(writeIntervalSeconds),
-                Duration.ofSeconds(writeTimeoutSeconds),
-                Duration.ofSeconds(settleTimeoutSeconds));
-        try (HistoryWriter writer = new HistoryWriter(output, HistoryHeader.create(dataset, dimension));
-                Workload workload = new Workload(new ClusterAccess(endpoints, token, caCertificate), options, writer)) {
-            printStage("building the first version of dataset " + dataset);
+                new RowBatch(seed, 0, rowCount),
+                clientCount - Workload.CONTROL_CLIENT_COUNT,
+                writeTimeoutSeconds);
+        WriteOptions writes = new WriteOptions(appendRowCount, leafSize, Duration.ofSeconds(writeIntervalSeconds));
+        try (HistoryWriter writer = new HistoryWriter(common.output, HistoryHeader.create(dataset, common.dimension));
+                Workload workload = new Workload(common.createAccess(), options, writes, writer)) {
+            RecorderOptions.printStage("building the first version of dataset " + dataset);
             workload.startClients();
-            printStage("clients started");
+            RecorderOptions.printStage("clients started");
             Thread.sleep(Duration.ofSeconds(durationSeconds));
-            printStage("clients stopping; all faults must end now");
+            RecorderOptions.printStage("clients stopping; all faults must end now");
             workload.stopClientsAndAudit();
-            printStage("wrote " + output);
+            RecorderOptions.printStage("wrote " + common.output);
         }
         return 0;
-    }
-
-    private static void printStage(String message) {
-        System.err.println(Instant.now().getEpochSecond() + " " + message);
     }
 }

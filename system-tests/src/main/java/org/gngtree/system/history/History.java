@@ -58,8 +58,17 @@ public record History(HistoryHeader header, List<Operation> operations) {
 
     /** Returns the auditor's last successful operation of {@code type}. */
     public Optional<Operation> findAudit(OperationType type) {
+        return findLastSuccess(Operation.AUDITOR, type);
+    }
+
+    /** Returns the read of {@code type} that preceded the rebuild, if the dataset existed before the history. */
+    public Optional<Operation> findInspection(OperationType type) {
+        return header.existingRows() == null ? Optional.empty() : findLastSuccess(Operation.INSPECTOR, type);
+    }
+
+    private Optional<Operation> findLastSuccess(String client, OperationType type) {
         return findOperations(type).reversed().stream()
-                .filter(operation -> operation.client().equals(Operation.AUDITOR) && operation.hasSucceeded())
+                .filter(operation -> operation.client().equals(client) && operation.hasSucceeded())
                 .findFirst();
     }
 }

@@ -30,8 +30,11 @@ public record Operation(
         @Nullable String transportError) {
     public static final int NO_REPLY = 0;
 
-    /** The client that reads the final state after all other clients have stopped. */
+    /** The client that reads the final state after the last write. */
     public static final String AUDITOR = "auditor";
+
+    /** The client that reads the state of an existing dataset before all other clients start. */
+    public static final String INSPECTOR = "inspector";
 
     /** The API's JSON representation, tolerating the fields that a later server adds. */
     public static final JsonMapper MAPPER = ApiJson.MAPPER
@@ -58,6 +61,14 @@ public record Operation(
 
     public <T> T parseReply(Class<T> type) {
         return MAPPER.treeToValue(reply, type);
+    }
+
+    /** Parses the reply of a request without whose success the workload cannot continue. */
+    public <T> T parseRequiredReply(Class<T> type) {
+        if (!hasSucceeded()) {
+            throw new IllegalStateException(reply + " " + describeExchange());
+        }
+        return parseReply(type);
     }
 
     /** Returns the builds in the reply, which is empty for errors and for requests that return no build. */

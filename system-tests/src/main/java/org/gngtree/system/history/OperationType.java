@@ -8,6 +8,7 @@ public enum OperationType {
     ABORT_IMPORT,
     GENERATE,
     GET_DATASET,
+    GET_ROW,
     ROLLBACK,
     SUBMIT_BUILD,
     GET_BUILD,

@@ -13,19 +13,21 @@ final class Appender {
 
     private final RetryingClient client;
     private final Requests requests;
-    private final WorkloadOptions options;
+    private final RowBatch initialRows;
+    private final int meanRowCount;
     private long nextImportedRow;
     private int appendCount;
 
-    Appender(RetryingClient client, Requests requests, WorkloadOptions options) {
-        this.client = client;
-        this.requests = requests;
-        this.options = options;
-        this.nextImportedRow = options.initialRowCount();
+    Appender(Session session, WriteOptions writes) {
+        this.client = session.createClient("appender");
+        this.requests = session.requests();
+        this.initialRows = session.options().initialRows();
+        this.meanRowCount = writes.appendRowCount();
+        this.nextImportedRow = initialRows.rowCount();
     }
 
     Operation generateInitialRows() throws InterruptedException {
-        return client.callUntilDecided(requests.generateRows(options.seed(), options.initialRowCount()));
+        return client.callUntilDecided(requests.generateRows(initialRows));
     }
 
     /**
@@ -33,17 +35,19 @@ final class Appender {
      * Generating with the initial seed duplicates rows, which causes ties across shards.
      */
     void appendBatch() throws InterruptedException {
-        int rowCount = options.appendRowCount() / 2 + 1 + client.getRandom().nextInt(options.appendRowCount());
+        int rowCount = meanRowCount / 2 + 1 + client.getRandom().nextInt(meanRowCount);
         switch (appendCount++ % 6) {
-            case 1 -> client.callWithDuplicate(requests.generateRows(options.seed(), rowCount));
+            case 1 -> client.callWithDuplicate(requests.generateRows(initialRows.getSlice(0, rowCount)));
             case 3 -> importRows(rowCount, false);
-            case 4 -> client.callWithDuplicate(requests.generateRows(options.seed() + appendCount, rowCount));
+            case 4 ->
+                client.callWithDuplicate(
+                        requests.generateRows(new RowBatch(initialRows.seed() + appendCount, 0, rowCount)));
             default -> importRows(rowCount, true);
         }
     }
 
     private void importRows(int rowCount, boolean commit) throws InterruptedException {
-        RowBatch rows = new RowBatch(options.seed(), nextImportedRow, rowCount);
+        RowBatch rows = initialRows.getSlice(nextImportedRow, rowCount);
         nextImportedRow += rowCount;
         Operation begin = client.callWithDuplicate(requests.beginImport(rows));
         if (!begin.hasSucceeded()) {
@@ -55,8 +59,7 @@ final class Appender {
         // Uploading in reverse shows that the chunk index, not the arrival order, assigns the ids.
         for (int chunkIndex = chunkCount - 1; chunkIndex >= 0; chunkIndex--) {
             int offset = chunkIndex * chunkRowCount;
-            RowBatch chunk =
-                    new RowBatch(rows.seed(), rows.firstRow() + offset, Math.min(chunkRowCount, rowCount - offset));
+            RowBatch chunk = rows.getSlice(offset, Math.min(chunkRowCount, rowCount - offset));
             if (!client.callUntilDecided(requests.uploadChunk(session.id(), chunkIndex, chunk))
                     .hasSucceeded()) {
                 return;

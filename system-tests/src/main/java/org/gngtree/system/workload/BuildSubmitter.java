@@ -19,14 +19,14 @@ final class BuildSubmitter {
 
     private final RetryingClient client;
     private final Requests requests;
-    private final WorkloadOptions options;
+    private final int leafSize;
     private final List<Operation> submissions = new CopyOnWriteArrayList<>();
     private int roundCount;
 
-    BuildSubmitter(RetryingClient client, Requests requests, WorkloadOptions options) {
-        this.client = client;
-        this.requests = requests;
-        this.options = options;
+    BuildSubmitter(Session session, int leafSize) {
+        this.client = session.createClient("submitter");
+        this.requests = session.requests();
+        this.leafSize = leafSize;
     }
 
     List<Operation> getSubmissions() {
@@ -58,7 +58,7 @@ final class BuildSubmitter {
     private Operation submitBuild() throws InterruptedException {
         int choice = client.getRandom().nextInt(2 * PARTITION_COUNTS.length);
         Integer partitionCount = choice < PARTITION_COUNTS.length ? PARTITION_COUNTS[choice] : null;
-        BuildRequest build = new BuildRequest(submissions.size() + 1L, partitionCount, options.leafSize());
+        BuildRequest build = new BuildRequest(submissions.size() + 1L, partitionCount, leafSize);
         Operation submission = client.callWithDuplicate(requests.submitBuild(build));
         submissions.add(client.repeatCall(submission));
         return submission;

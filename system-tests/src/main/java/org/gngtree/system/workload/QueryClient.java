@@ -19,40 +19,48 @@ final class QueryClient {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(40);
 
     private final String name;
-    private final Recorder recorder;
-    private final Requests requests;
+    private final Session session;
     private final QueryPool pool;
     private final List<String> ownEndpoints;
     private final Random random;
 
-    QueryClient(
-            String name,
-            Recorder recorder,
-            Requests requests,
-            QueryPool pool,
-            List<String> ownEndpoints,
-            Random random) {
+    private QueryClient(String name, Session session, QueryPool pool, List<String> ownEndpoints) {
         this.name = name;
-        this.recorder = recorder;
-        this.requests = requests;
+        this.session = session;
         this.pool = pool;
         this.ownEndpoints = ownEndpoints;
-        this.random = random;
+        this.random = session.options().createRandom(name);
     }
 
-    void runQuery(long latestVersion) throws InterruptedException {
+    /** Starts all query clients. They ask for no version below {@code firstVersion}. */
+    static void startClients(Session session, QueryPool pool, long firstVersion) {
+        int clientCount = session.options().queryClientCount();
+        Duration interval =
+                Duration.ofNanos((long) (1e9 * clientCount / session.options().queriesPerSecond()));
+        for (int index = 0; index < clientCount; index++) {
+            QueryClient client =
+                    new QueryClient("query-" + index, session, pool, session.assignEndpoints(index, clientCount));
+            session.threads().startClient(client.name, interval, () -> client.runQuery(firstVersion));
+        }
+    }
+
+    private void runQuery(long firstVersion) throws InterruptedException {
+        long latestVersion = session.state().getLatestVersion();
+        Recorder recorder = session.recorder();
         int probeIndex = pool.chooseProbe(random);
         QueryRequest query = pool.chooseQuery(probeIndex, random);
-        Request request = requests.runQuery(
-                switch (random.nextInt(8)) {
-                    case 0 -> query.withVersion(latestVersion);
-                    case 1 -> query.withVersion(Math.max(1, latestVersion - 1));
-                    case 2, 3 -> query.withMinVersion(latestVersion);
-                    default -> query;
-                });
+        Request request = session.requests()
+                .runQuery(
+                        switch (random.nextInt(8)) {
+                            case 0 -> query.withVersion(latestVersion);
+                            case 1 -> query.withVersion(Math.max(firstVersion, latestVersion - 1));
+                            case 2, 3 -> query.withMinVersion(latestVersion);
+                            default -> query;
+                        });
         List<String> endpoints = new ArrayList<>(recorder.getEndpoints());
         Collections.shuffle(endpoints, random);
-        Collections.swap(endpoints, 0, endpoints.indexOf(ownEndpoints.get(random.nextInt(ownEndpoints.size()))));
+        List<String> candidates = recorder.selectEndpoints(ownEndpoints);
+        Collections.swap(endpoints, 0, endpoints.indexOf(candidates.get(random.nextInt(candidates.size()))));
         long callId = recorder.createCallId();
         for (String endpoint : endpoints) {
             Operation operation = recorder.sendRequest(name, callId, endpoint, request, QUERY_TIMEOUT);

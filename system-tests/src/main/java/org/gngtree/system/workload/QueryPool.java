@@ -8,7 +8,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.Answer;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.formats.RowGenerator;
-import org.gngtree.system.history.RowBatch;
 
 /**
  * A bounded set of distinct queries. The first kNN answer for a probe yields its radius and box queries, so that they
@@ -20,13 +19,15 @@ final class QueryPool {
     private static final int PAGE_SIZE = 200;
 
     private final WorkloadOptions options;
+    private final boolean includesAllRowPages;
     private final RowGenerator generator;
     private final Map<Integer, List<QueryRequest>> rangeQueries = new ConcurrentHashMap<>();
 
-    QueryPool(WorkloadOptions options) {
+    /** @param includesAllRowPages whether some boxes contain every row, so that the cluster reads the whole version */
+    QueryPool(WorkloadOptions options, boolean includesAllRowPages) {
         this.options = options;
-        this.generator =
-                new RowBatch(options.seed(), 0, options.initialRowCount()).createGenerator(options.dimension());
+        this.includesAllRowPages = includesAllRowPages;
+        this.generator = options.initialRows().createGenerator(options.dimension());
     }
 
     /** Chooses a probe; low indexes are much more frequent than high ones. */
@@ -51,7 +52,9 @@ final class QueryPool {
         }
         rangeQueries.computeIfAbsent(probeIndex, _ -> {
             double radius = Math.sqrt(distances[distances.length - 1]);
-            QueryRequest box = probeIndex % 8 == 1 ? createPageOfAllRows(probeIndex) : createBox(probeIndex, answer);
+            QueryRequest box = includesAllRowPages && probeIndex % 8 == 1
+                    ? createPageOfAllRows(probeIndex)
+                    : createBox(probeIndex, answer);
             return List.of(QueryRequest.createRadius(createProbe(probeIndex), radius), box);
         });
     }
@@ -59,7 +62,7 @@ final class QueryPool {
     private float[] createProbe(int probeIndex) {
         float[] probe = new float[options.dimension()];
         if (probeIndex % 5 == 0) {
-            generator.generateRows(probeIndex % options.initialRowCount(), 1, probe);
+            generator.generateRows(probeIndex % generator.getRowCount(), 1, probe);
         } else {
             generator.generateProbe(probeIndex, probeIndex % 10 == 9 ? 2 : 1, probe);
         }
@@ -72,7 +75,7 @@ final class QueryPool {
         float[] upper = lower.clone();
         float[] row = new float[options.dimension()];
         Arrays.stream(answer.ids())
-                .filter(id -> id >= 0 && id < options.initialRowCount())
+                .filter(id -> id >= 0 && id < generator.getRowCount())
                 .limit(BOX_ROW_COUNT)
                 .forEach(id -> {
                     generator.generateRows(id, 1, row);
@@ -90,7 +93,7 @@ final class QueryPool {
         float[] upper = new float[options.dimension()];
         Arrays.fill(lower, -Float.MAX_VALUE);
         Arrays.fill(upper, Float.MAX_VALUE);
-        long afterId = options.initialRowCount() * probeIndex / options.probeCount();
+        long afterId = generator.getRowCount() * probeIndex / options.probeCount();
         return QueryRequest.createBox(lower, upper).withPage(afterId, PAGE_SIZE);
     }
 }

@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,12 +32,16 @@ public final class Recorder implements AutoCloseable {
     private final ClusterAccess access;
     private final HttpClient httpClient;
     private final int dimension;
+    private final boolean avoidsSilentEndpoints;
     private final Consumer<Operation> listener;
+    private final Set<String> silentEndpoints = ConcurrentHashMap.newKeySet();
     private final long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final long startNanos = System.nanoTime();
     private final AtomicLong callCount = new AtomicLong();
 
-    public Recorder(ClusterAccess access, int dimension, Consumer<Operation> listener) throws IOException {
+    Recorder(ClusterAccess access, int dimension, boolean avoidsSilentEndpoints, Consumer<Operation> listener)
+            throws IOException {
+        this.avoidsSilentEndpoints = avoidsSilentEndpoints;
         this.access = access;
         this.httpClient = access.createHttpClient();
         this.dimension = dimension;
@@ -44,6 +50,17 @@ public final class Recorder implements AutoCloseable {
 
     public List<String> getEndpoints() {
         return access.endpoints();
+    }
+
+    /**
+     * Returns {@code candidates}. If this recorder avoids silent endpoints, it omits those whose last exchange had no
+     * reply, so that waiting for machines that are gone for good does not lower the load. The result is never empty.
+     */
+    List<String> selectEndpoints(List<String> candidates) {
+        List<String> selected = candidates.stream()
+                .filter(endpoint -> !silentEndpoints.contains(endpoint))
+                .toList();
+        return selected.isEmpty() ? candidates : selected;
     }
 
     /** Returns the time on the history's clock. */
@@ -79,6 +96,11 @@ public final class Recorder implements AutoCloseable {
         }
         Operation operation = new Operation(
                 client, callId, endpoint, invokedMicros, getMicros(), request, status, reply, transportError);
+        if (status != Operation.NO_REPLY) {
+            silentEndpoints.remove(endpoint);
+        } else if (avoidsSilentEndpoints) {
+            silentEndpoints.add(endpoint);
+        }
         listener.accept(operation);
         return operation;
     }
@@ -105,9 +127,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     private byte[] encodeRows(RowBatch rows) {
-        int rowCount = Math.toIntExact(rows.rowCount());
-        float[] values = new float[rowCount * dimension];
-        rows.createGenerator(dimension).generateRows(rows.firstRow(), rowCount, values);
+        float[] values = rows.generateValues(dimension);
         ByteBuffer buffer = ByteBuffer.allocate(values.length * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         buffer.asFloatBuffer().put(values);
         return buffer.array();

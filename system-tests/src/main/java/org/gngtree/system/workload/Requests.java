@@ -1,6 +1,6 @@
 package org.gngtree.system.workload;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.UUID;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
@@ -14,13 +14,12 @@ import tools.jackson.databind.JsonNode;
 
 /** Creates the requests for one dataset. Each request that takes an idempotency key gets a new one. Thread-safe. */
 public final class Requests {
-    private final String dataset;
+
     private final String datasetPath;
     private final int dimension;
-    private final AtomicLong keyCount = new AtomicLong();
 
     public Requests(String dataset, int dimension) {
-        this.dataset = dataset;
+
         this.datasetPath = "/v1/datasets/" + dataset;
         this.dimension = dimension;
     }
@@ -44,14 +43,18 @@ public final class Requests {
         return createWithoutBody(OperationType.ABORT_IMPORT, "DELETE", "/v1/imports/" + importId, null);
     }
 
-    public Request generateRows(long seed, long rowCount) {
-        JsonNode body = toJson(new GenerateRequest(rowCount, RowBatch.DISTRIBUTION, seed, dimension, null));
-        RowBatch rows = new RowBatch(seed, 0, rowCount);
+    /** {@code rows} must start at row 0. */
+    public Request generateRows(RowBatch rows) {
+        JsonNode body = toJson(new GenerateRequest(rows.rowCount(), rows.distribution(), rows.seed(), dimension, null));
         return new Request(OperationType.GENERATE, "POST", datasetPath + "/generate", null, createKey(), body, rows);
     }
 
     public Request getDataset() {
         return createWithoutBody(OperationType.GET_DATASET, "GET", datasetPath, null);
+    }
+
+    public Request getRow(long id) {
+        return createWithoutBody(OperationType.GET_ROW, "GET", datasetPath + "/rows/" + id, id);
     }
 
     public Request rollBackDataset(long version) {
@@ -84,8 +87,8 @@ public final class Requests {
         return createWithoutBody(OperationType.VERIFY, "POST", datasetPath + "/verify?version=" + version, version);
     }
 
-    private String createKey() {
-        return dataset + "-" + keyCount.incrementAndGet();
+    private static String createKey() {
+        return UUID.randomUUID().toString();
     }
 
     private static Request createWithoutBody(OperationType type, String method, String path, @Nullable Long target) {

@@ -30,7 +30,7 @@ final class RetryingClient {
         this.name = name;
         this.recorder = recorder;
         this.writeTimeout = options.writeTimeout();
-        this.random = new Random(options.seed() ^ name.hashCode());
+        this.random = options.createRandom(name);
     }
 
     Random getRandom() {
@@ -49,17 +49,20 @@ final class RetryingClient {
 
     /** Like {@link #callUntilDecided}, and half of the time sends a duplicate, during the first attempt or later. */
     Operation callWithDuplicate(Request request) throws InterruptedException {
-        long callId = recorder.createCallId();
         int choice = random.nextInt(4);
+        Operation operation = choice == 0 ? callWithConcurrentDuplicate(request) : callUntilDecided(request);
+        if (choice == 1) {
+            repeatCall(operation);
+        }
+        return operation;
+    }
+
+    /** Like {@link #callUntilDecided}, and sends a duplicate during the first attempt. */
+    Operation callWithConcurrentDuplicate(Request request) throws InterruptedException {
+        long callId = recorder.createCallId();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            if (choice == 0) {
-                executor.submit(() -> sendAttempt(request, callId));
-            }
-            Operation operation = callUntilDecided(request, callId);
-            if (choice == 1) {
-                repeatCall(operation);
-            }
-            return operation;
+            executor.submit(() -> sendAttempt(request, callId));
+            return callUntilDecided(request, callId);
         }
     }
 
@@ -88,12 +91,13 @@ final class RetryingClient {
     /** Avoids paused and partitioned nodes for a while, so that writes continue during a fault. */
     private String chooseEndpoint() {
         long nowMicros = recorder.getMicros();
-        List<String> candidates = recorder.getEndpoints().stream()
+        List<String> endpoints = recorder.selectEndpoints(recorder.getEndpoints());
+        List<String> candidates = endpoints.stream()
                 .filter(endpoint -> avoidedUntilMicros.getOrDefault(endpoint, 0L) <= nowMicros)
                 .toList();
-        if (candidates.size() <= recorder.getEndpoints().size() / 2) {
+        if (candidates.size() <= endpoints.size() / 2) {
             avoidedUntilMicros.clear();
-            candidates = recorder.getEndpoints();
+            candidates = endpoints;
         }
         return candidates.get(random.nextInt(candidates.size()));
     }

@@ -1,35 +1,33 @@
 package org.gngtree.system.workload;
 
 import java.time.Duration;
+import java.util.Random;
+import org.gngtree.system.history.RowBatch;
 
 /**
- * The shape of a workload.
+ * What every workload needs to know.
  *
- * @param dataset the name of a dataset that does not exist yet
- * @param clientCount all clients; {@link Workload#CONTROL_CLIENT_COUNT} of them write and poll, and the rest query
- * @param appendRowCount the mean size of each later import or generate request
+ * @param initialRows the generated rows that the dataset starts with; their seed also selects the clients' choices
  * @param probeCount the number of distinct query vectors, which bounds the cost of the checker's scan
- * @param writeInterval the mean pause between appends and between rounds of builds
  * @param writeTimeout how long one attempt to write or verify may take
- * @param settleTimeout how long the first build may take, and how long calls and builds may take after the run ends
+ * @param settleTimeout how long a build that the workload waits for may take, and how long the final calls may take
  */
 public record WorkloadOptions(
         String dataset,
-        long seed,
-        int clientCount,
         int dimension,
-        long initialRowCount,
-        int appendRowCount,
-        int leafSize,
+        RowBatch initialRows,
+        int queryClientCount,
         double queriesPerSecond,
         int probeCount,
-        Duration writeInterval,
         Duration writeTimeout,
         Duration settleTimeout) {
     public WorkloadOptions {
-        if (clientCount <= Workload.CONTROL_CLIENT_COUNT) {
-            throw new IllegalArgumentException(
-                    "client count must exceed " + Workload.CONTROL_CLIENT_COUNT + ", got " + clientCount);
+        if (queryClientCount < 1) {
+            throw new IllegalArgumentException("the query client count must be positive, got " + queryClientCount);
         }
+    }
+
+    Random createRandom(String clientName) {
+        return new Random(initialRows.seed() ^ clientName.hashCode());
     }
 }

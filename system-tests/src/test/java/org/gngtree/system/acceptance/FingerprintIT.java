@@ -14,6 +14,7 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.system.check.ReferenceScan;
+import org.gngtree.system.check.ScanBlock;
 import org.gngtree.system.harness.Cli;
 import org.gngtree.system.harness.TestDirectories;
 import org.gngtree.system.history.Operation;
@@ -59,10 +60,11 @@ class FingerprintIT {
         }
 
         assertThat(answers).hasSameSizeAs(queries);
+        ScanBlock block = new ScanBlock(rows);
         Map<String, Integer> hitCounts = new TreeMap<>();
         for (int index = 0; index < queries.size(); index++) {
             ReferenceScan scan = new ReferenceScan(queries.get(index));
-            scan.addRows(rows);
+            scan.addRows(block);
             assertThat(scan.findDifference(answers.get(index)))
                     .as("query %d", index)
                     .isEmpty();

@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.gngtree.api.Problem;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.HistoryWriter;
 import org.gngtree.system.history.Operation;
@@ -20,17 +17,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Falsifies one reply of a correct history at a time, and expects a violation of the right property. */
-class HistoryCheckerTest {
-    private final SampleHistory sample = new SampleHistory();
-    private final List<AvailabilityWindow> windows = new ArrayList<>();
-    private final List<FileListing> listings = new ArrayList<>();
-
-    HistoryCheckerTest() throws IOException {}
+class HistoryCheckerTest extends FalsificationTest {
+    HistoryCheckerTest() throws IOException {
+        super(SampleHistory.createWithAppends());
+    }
 
     @Test
     void passesCorrectHistoryReadFromFile(@TempDir Path directory) throws IOException {
@@ -228,41 +222,5 @@ class HistoryCheckerTest {
         listings.add(new FileListing("before", Map.of("1-shard-0", "aa")));
         listings.add(new FileListing("after", Map.of("1-shard-0", "bb")));
         assertViolated(Property.IMMUTABLE_FILES);
-    }
-
-    private void assertViolated(Property... properties) throws IOException {
-        Report report = checkHistory(sample.toHistory());
-        assertThat(report.getViolatedProperties()).as(report.formatText()).containsExactlyInAnyOrder(properties);
-    }
-
-    private Report checkHistory(History history) throws IOException {
-        return HistoryChecker.checkHistory(history, createOptions(), SampleHistory::computeDigest);
-    }
-
-    private CheckOptions createOptions() {
-        return new CheckOptions(windows, listings, false, false);
-    }
-
-    private List<Operation> findOperations(OperationType type) {
-        return sample.toHistory().findOperations(type);
-    }
-
-    private ObjectNode getReply(OperationType type, int index) {
-        return (ObjectNode) findOperations(type).get(index).reply();
-    }
-
-    private void replaceWithError(Operation old, int status) {
-        JsonNode problem = Operation.MAPPER.valueToTree(new Problem("about:blank", "title", status, "detail", "code"));
-        Operation error = new Operation(
-                old.client(),
-                old.callId(),
-                old.endpoint(),
-                old.invokedMicros(),
-                old.completedMicros(),
-                old.request(),
-                status,
-                problem,
-                null);
-        Collections.replaceAll(sample.getOperations(), old, error);
     }
 }

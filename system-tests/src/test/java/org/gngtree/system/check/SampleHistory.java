@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gngtree.api.Answer;
@@ -25,37 +26,82 @@ import org.gngtree.system.workload.Requests;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A correct history of three appends, two builds and a rollback, which a test then falsifies. Operations are
- * sequential. The answers come from the product's {@link FullScan}, so the checker's own scan is tested as well.
+ * A correct history, which a test then falsifies. Operations are sequential.
+ * The answers come from the product's {@link FullScan}, so the checker's own scan is tested as well.
  */
 final class SampleHistory {
     static final int DIMENSION = 5;
     static final int LEAF_SIZE = 16;
     static final String ENDPOINT = "http://127.0.0.1:1";
 
+    private static final RowBatch INITIAL_ROWS = new RowBatch(1, 0, 400);
+
+    private final HistoryHeader header;
     private final Requests requests = new Requests("sample", DIMENSION);
     private final List<Operation> operations = new ArrayList<>();
-    private final List<RowBatch> batches = new ArrayList<>();
+    private final List<RowSegment> segments = new ArrayList<>();
+    private final Map<Long, DatasetRows> inputs = new HashMap<>();
     private final List<BuildStatus> builds = new ArrayList<>();
     private final List<DatasetStatus.Version> versions = new ArrayList<>();
     private long callCount;
 
-    SampleHistory() throws IOException {
-        addAppend(requests.generateRows(1, 400));
+    private SampleHistory(HistoryHeader header) {
+        this.header = header;
+    }
+
+    /** Returns a history of three appends, two builds and a rollback. */
+    static SampleHistory createWithAppends() throws IOException {
+        SampleHistory sample = new SampleHistory(HistoryHeader.create("sample", DIMENSION));
+        sample.addAppendsAndBuilds();
+        return sample;
+    }
+
+    /** Returns a history of one rebuild of an existing dataset. */
+    static SampleHistory createWithRebuild() throws IOException {
+        SampleHistory sample =
+                new SampleHistory(HistoryHeader.create("sample", DIMENSION).withExistingRows(INITIAL_ROWS));
+        sample.addRebuild();
+        return sample;
+    }
+
+    private void addRebuild() throws IOException {
+        segments.add(new RowSegment(0, INITIAL_ROWS));
+        addBuild();
+        operations.clear();
+        addFinalReads(Operation.INSPECTOR);
+        addQueries();
+        addBuild();
+        addQueries();
+        addQueries();
+        addAudit();
+    }
+
+    private void addAppendsAndBuilds() throws IOException {
+        addAppend(requests.generateRows(INITIAL_ROWS));
         addBuild();
         addQueries();
         addAppend(requests.commitImport(7, 1, new RowBatch(1, 400, 150)));
-        addAppend(requests.generateRows(1, 50));
+        addAppend(requests.generateRows(new RowBatch(1, 0, 50)));
         addBuild();
         addQueries();
         DatasetStatus.Version first = versions.getFirst();
         versions.add(new DatasetStatus.Version(3, first.buildId(), first.rowCount(), first.treeDigest()));
         addCall("submitter", requests.rollBackDataset(1), 2, getDataset());
         addQueries();
-        addCall(Operation.AUDITOR, requests.listBuilds(), 1, Map.of("builds", builds));
-        addCall(Operation.AUDITOR, requests.getDataset(), 1, getDataset());
-        VerifyReport report = new VerifyReport(true, 3, 400, 40, LEAF_SIZE, first.treeDigest(), List.of(), List.of());
-        addCall(Operation.AUDITOR, requests.verifyVersion(3), 1, report);
+        addAudit();
+    }
+
+    private void addFinalReads(String client) {
+        addCall(client, requests.listBuilds(), 1, Map.of("builds", builds));
+        addCall(client, requests.getDataset(), 1, getDataset());
+    }
+
+    private void addAudit() {
+        addFinalReads(Operation.AUDITOR);
+        DatasetStatus.Version last = versions.getLast();
+        VerifyReport report = new VerifyReport(
+                true, last.version(), last.rowCount(), 40, LEAF_SIZE, last.treeDigest(), List.of(), List.of());
+        addCall(Operation.AUDITOR, requests.verifyVersion(last.version()), 1, report);
     }
 
     /** Stands in for the local build. */
@@ -69,33 +115,40 @@ final class SampleHistory {
     }
 
     History toHistory() {
-        return new History(HistoryHeader.create("sample", DIMENSION), operations);
+        return new History(header, operations);
     }
 
     private void addAppend(Request request) {
-        batches.add(request.rows());
+        segments.add(new RowSegment(segments.isEmpty() ? 0 : segments.getLast().getEndId(), request.rows()));
         addCall("appender", request, 2, getDataset());
     }
 
     private void addBuild() {
         long id = builds.size() + 1;
-        addCall("submitter", requests.submitBuild(new BuildRequest(id, null, LEAF_SIZE)), 2, createStatus(id, 0));
+        // A single build needs twice the reads to reach the minimum case counts.
+        int readCount = header.existingRows() == null ? 1 : 2;
+        addCall(
+                "submitter",
+                requests.submitBuild(new BuildRequest(getSeed(id), null, LEAF_SIZE)),
+                2,
+                createStatus(id, 0));
         for (int step = 1; step <= 20; step++) {
-            addCall("poller-" + step % 2, requests.getBuild(id), 1, createStatus(id, step / 20.0));
+
+            addCall("poller-" + step % 2, requests.getBuild(id), readCount, createStatus(id, step / 20.0));
         }
         BuildStatus build = createStatus(id, 1);
         builds.add(build);
+        inputs.put(id, getRows());
         versions.add(new DatasetStatus.Version(id, id, build.rowCount(), build.treeDigest()));
         for (int index = 0; index < 20; index++) {
-            addCall("poller-0", requests.getDataset(), 1, getDataset());
+            addCall("poller-0", requests.getDataset(), readCount, getDataset());
         }
     }
 
     private void addQueries() throws IOException {
         DatasetStatus.Version version = versions.getLast();
         for (int index = 0; index < 15; index++) {
-            float[] row = new float[DIMENSION];
-            batches.getFirst().createGenerator(DIMENSION).generateRows(index, 1, row);
+            float[] row = segments.getFirst().rows().getSlice(index, 1).generateValues(DIMENSION);
             float[] upper = new float[DIMENSION];
             Arrays.fill(upper, 2);
             addQuery(QueryRequest.createKnn(row, 10), new Query.Knn(row, 10), version);
@@ -112,7 +165,7 @@ final class SampleHistory {
 
     private void addQuery(QueryRequest request, Query query, DatasetStatus.Version version) throws IOException {
         FullScan scan = new FullScan(query);
-        getRows().findPrefix(version.rowCount()).orElseThrow().readBlocks(100, scan::addRows);
+        inputs.get(version.buildId()).readBlocks(100, scan::addRows);
         Hits hits = scan.getHits();
         Answer answer = new Answer(version.version(), hits.ids(), hits.squaredDistances(), 0);
         addCall("query-0", requests.runQuery(request), 1, answer);
@@ -123,7 +176,7 @@ final class SampleHistory {
         return new BuildStatus(
                 id,
                 "sample",
-                id,
+                getSeed(id),
                 LEAF_SIZE,
                 getRows().getRowCount(),
                 Instant.EPOCH,
@@ -132,7 +185,7 @@ final class SampleHistory {
                 "phase",
                 null,
                 isCommitted ? id : null,
-                isCommitted ? computeDigest(getRows(), id, LEAF_SIZE) : null,
+                isCommitted ? computeDigest(getRows(), getSeed(id), LEAF_SIZE) : null,
                 null,
                 null,
                 null,
@@ -141,8 +194,12 @@ final class SampleHistory {
                 null);
     }
 
+    private long getSeed(long buildId) {
+        return header.existingRows() == null ? buildId : 1;
+    }
+
     private DatasetRows getRows() {
-        return new DatasetRows(DIMENSION, batches);
+        return new DatasetRows(DIMENSION, List.copyOf(segments));
     }
 
     private DatasetStatus getDataset() {

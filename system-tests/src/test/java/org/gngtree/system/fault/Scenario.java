@@ -36,9 +36,11 @@ import org.gngtree.system.history.HistoryWriter;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 import org.gngtree.system.history.Request;
+import org.gngtree.system.history.RowBatch;
 import org.gngtree.system.workload.Recorder;
 import org.gngtree.system.workload.Workload;
 import org.gngtree.system.workload.WorkloadOptions;
+import org.gngtree.system.workload.WriteOptions;
 
 /**
  * Runs a script of faults against a {@link ProcessCluster} under the recorded workload, and then checks the history.
@@ -48,18 +50,8 @@ final class Scenario {
     private static final int DIMENSION = 32;
     private static final int MIN_ANSWERS_PER_ENDPOINT = 5;
     private static final WorkloadOptions OPTIONS = new WorkloadOptions(
-            "history",
-            1,
-            Workload.CONTROL_CLIENT_COUNT + 12,
-            DIMENSION,
-            30_000,
-            200,
-            128,
-            30,
-            100,
-            Duration.ofSeconds(1),
-            Duration.ofSeconds(20),
-            Waiting.TIMEOUT);
+            "history", DIMENSION, new RowBatch(1, 0, 30_000), 12, 30, 100, Duration.ofSeconds(20), Waiting.TIMEOUT);
+    private static final WriteOptions WRITES = new WriteOptions(200, 128, Duration.ofSeconds(1));
 
     private final Path directory;
     private final ProcessCluster cluster;
@@ -90,7 +82,7 @@ final class Scenario {
         try (ProcessCluster cluster = new ProcessCluster(directory, spareWorkerCount);
                 HistoryWriter writer =
                         new HistoryWriter(historyFile, HistoryHeader.create(OPTIONS.dataset(), DIMENSION));
-                Workload workload = new Workload(cluster.getAccess(), OPTIONS, writer.andThen(observer))) {
+                Workload workload = new Workload(cluster.getAccess(), OPTIONS, WRITES, writer.andThen(observer))) {
             scenario = new Scenario(directory, cluster, workload, observer);
             try {
                 scenario.runScript(script);
