@@ -38,9 +38,10 @@ public final class ReferenceScan {
     public ReferenceScan(QueryRequest query) {
         isKnn = "knn".equals(query.type());
         isBox = "box".equals(query.type());
-        vector = roundToFloats(query.vector());
+
         lower = roundToFloats(query.lower());
         upper = roundToFloats(query.upper());
+        vector = isBox ? computeBoxCentre() : roundToFloats(query.vector());
         afterId = Objects.requireNonNullElse(query.afterId(), -1L);
         maxHitCount = Objects.requireNonNullElse(isKnn ? query.k() : query.limit(), Integer.MAX_VALUE);
         hits = new PriorityQueue<>((isKnn ? ANSWER_ORDER : ID_ORDER).reversed());
@@ -53,22 +54,11 @@ public final class ReferenceScan {
         if (rows.getIds()[0] > maxId) {
             return;
         }
-        if (isBox) {
-            for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-                if (isInsideBox(rows.getValues(), rowIndex * lower.length)) {
-                    addHit(new Hit(rows.getIds()[rowIndex], 0));
-                }
-            }
-            return;
-        }
         double[] prefixSums = block.computePrefixSums(vector);
-        double bound = maxSquaredDistance;
+        double bound = isBox ? computeCornerPrefixSum() : maxSquaredDistance;
         for (int rowIndex = 0; rowIndex < prefixSums.length; rowIndex++) {
             if (prefixSums[rowIndex] <= bound) {
-                double sum = completeSum(prefixSums[rowIndex], rows.getValues(), rowIndex * vector.length, bound);
-                if (sum <= bound) {
-                    addHit(new Hit(rows.getIds()[rowIndex], sum));
-                }
+                addRow(rows, rowIndex, prefixSums[rowIndex], bound);
             }
         }
     }
@@ -98,6 +88,14 @@ public final class ReferenceScan {
         return Optional.empty();
     }
 
+    private void addRow(RowBlock rows, int rowIndex, double prefixSum, double bound) {
+        int offset = rowIndex * vector.length;
+        double sum = isBox ? 0 : completeSum(prefixSum, rows.getValues(), offset, bound);
+        if (isBox ? isInsideBox(rows.getValues(), offset) : sum <= bound) {
+            addHit(new Hit(rows.getIds()[rowIndex], sum));
+        }
+    }
+
     private void addHit(Hit hit) {
         if (hit.id() <= afterId) {
             return;
@@ -120,6 +118,25 @@ public final class ReferenceScan {
         double sum = prefixSum;
         for (int axis = ScanBlock.getPrefixLength(vector.length); axis < vector.length && sum <= bound; axis++) {
             double difference = (double) values[offset + axis] - (double) vector[axis];
+            sum += difference * difference;
+        }
+        return sum;
+    }
+
+    private float[] computeBoxCentre() {
+        float[] centre = new float[lower.length];
+        for (int axis = 0; axis < centre.length; axis++) {
+            centre[axis] = lower[axis] / 2 + upper[axis] / 2;
+        }
+        return centre;
+    }
+
+    /** Returns the prefix sum of the box's farthest corner. Rounding is monotonic, so no row inside has a greater one. */
+    private double computeCornerPrefixSum() {
+        double sum = 0;
+        for (int axis = 0; axis < ScanBlock.getPrefixLength(vector.length); axis++) {
+            double difference = Math.max(
+                    Math.abs((double) lower[axis] - vector[axis]), Math.abs((double) upper[axis] - vector[axis]));
             sum += difference * difference;
         }
         return sum;
