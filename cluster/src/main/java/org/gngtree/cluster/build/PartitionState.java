@@ -8,7 +8,6 @@ import java.util.Map;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.tree.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,7 @@ final class PartitionState {
     private final Memoizer<Integer, int[]> labelComputations = new Memoizer<>();
     private final Memoizer<Integer, Map<Integer, RowBlock>> sampleComputations = new Memoizer<>();
     private final CacheSlot<int[]> labelSlot = new CacheSlot<>();
+    private final CacheSlot<Candidates> candidateSlot = new CacheSlot<>();
     private final CacheSlot<Map<Integer, RowBlock>> sampleSlot = new CacheSlot<>();
 
     PartitionState(Workspace workspace, Partition partition) {
@@ -44,6 +44,11 @@ final class PartitionState {
 
     /** Returns the label of each row after {@code levelCount} levels. The caller must not modify the array. */
     int[] getLabels(BuildJob job, int levelCount) {
+        return getLabels(job, levelCount, null);
+    }
+
+    /** Returns the labels. A pass that computes them keeps the rows of {@code candidateSelectors}, which saves {@link #getSample} a pass. */
+    int[] getLabels(BuildJob job, int levelCount, @Nullable SampleSelectors candidateSelectors) {
         List<Level> levels = workspace.getValues().getLevels(job, levelCount);
         if (levelCount == 0) {
             return new int[partition.rowCount()];
@@ -53,10 +58,17 @@ final class PartitionState {
             if (cached != null && cached.levelCount() == levelCount) {
                 return cached.value();
             }
+            Candidates candidates = candidateSelectors == null
+                    ? null
+                    : new Candidates(candidateSelectors, new RowBlock(workspace.getDimension(), 0));
             int[] labels = cached != null && cached.levelCount() < levelCount
-                    ? advanceLabels(cached.value().clone(), levels.subList(cached.levelCount(), levelCount))
-                    : advanceLabels(new int[partition.rowCount()], levels);
+                    ? advanceLabels(cached.value().clone(), levels.subList(cached.levelCount(), levelCount), candidates)
+                    : advanceLabels(new int[partition.rowCount()], levels, candidates);
             labelSlot.offerValue(new Cached<>(levelCount, labels, (long) labels.length * Integer.BYTES));
+            if (candidates != null) {
+                candidateSlot.offerValue(
+                        new Cached<>(levelCount, candidates, candidates.rows().getSerializedSize()));
+            }
             return labels;
         });
     }
@@ -67,10 +79,14 @@ final class PartitionState {
         if (cached != null && cached.levelCount() == levelCount) {
             return cached.value();
         }
-        @Nullable SampleSelector[] selectors = workspace.getSelectors(job, levelCount);
+        SampleSelectors selectors = workspace.getSelectors(job, levelCount);
         int[] labels = getLabels(job, levelCount);
         return sampleComputations.computeShared(levelCount, () -> {
-            Map<Integer, RowBlock> sample = readRows(reader -> collectSample(reader, labels, selectors));
+            Cached<Candidates> candidates = candidateSlot.cached;
+            Map<Integer, RowBlock> sample =
+                    candidates != null && candidates.value().selectors().includesSamples(selectors)
+                            ? filterCandidates(candidates.value().rows(), labels, selectors)
+                            : readRows(reader -> collectSample(reader, labels, selectors));
             long byteCount = sample.values().stream()
                     .mapToLong(RowBlock::getSerializedSize)
                     .sum();
@@ -82,10 +98,11 @@ final class PartitionState {
     /** Frees the caches. */
     void clearCaches() {
         labelSlot.clearValue();
+        candidateSlot.clearValue();
         sampleSlot.clearValue();
     }
 
-    private int[] advanceLabels(int[] labels, List<Level> levels) {
+    private int[] advanceLabels(int[] labels, List<Level> levels, @Nullable Candidates candidates) {
         return readRows(reader -> {
             int blockRowCount = reader.getBlockRowCount(levels.getLast().getPreferredRowCount());
             for (int start = 0; start < labels.length; start += blockRowCount) {
@@ -94,13 +111,33 @@ final class PartitionState {
                     RowBlock block = reader.readBlock(partition.firstRow() + start, blockLabels.length);
                     levels.forEach(level -> level.advanceLabels(block, blockLabels));
                     System.arraycopy(blockLabels, 0, labels, start, blockLabels.length);
+                    if (candidates != null) {
+                        candidates.addSelectedRows(block, blockLabels);
+                    }
                 }
             }
             return labels;
         });
     }
 
-    private Map<Integer, RowBlock> collectSample(ChunkReader reader, int[] labels, @Nullable SampleSelector[] selectors)
+    private Map<Integer, RowBlock> filterCandidates(RowBlock candidates, int[] labels, SampleSelectors selectors) {
+        Map<Integer, RowBlock> sample = new HashMap<>();
+        for (int row = 0; row < candidates.getRowCount(); row++) {
+            long id = candidates.getIds()[row];
+            int label = labels[(int) (id - partition.getFirstId())];
+            if (selectors.containsRow(label, id)) {
+                addToSample(sample, label, candidates, row);
+            }
+        }
+        return sample;
+    }
+
+    private static void addToSample(Map<Integer, RowBlock> sample, int label, RowBlock rows, int row) {
+        sample.computeIfAbsent(label, key -> new RowBlock(rows.getDimension(), 1))
+                .addRow(rows, row);
+    }
+
+    private Map<Integer, RowBlock> collectSample(ChunkReader reader, int[] labels, SampleSelectors selectors)
             throws IOException {
         Map<Integer, RowBlock> sample = new HashMap<>();
         int[] sampledRows = new int[Math.min(labels.length, reader.getBlockRowCount())];
@@ -109,8 +146,7 @@ final class PartitionState {
             int end = Math.min(labels.length, start + sampledRows.length);
             int sampledCount = 0;
             for (int row = start; row < end; row++) {
-                SampleSelector selector = labels[row] < selectors.length ? selectors[labels[row]] : null;
-                if (selector != null && selector.contains(firstId + row)) {
+                if (selectors.containsRow(labels[row], firstId + row)) {
                     sampledRows[sampledCount++] = row;
                 }
             }
@@ -118,15 +154,25 @@ final class PartitionState {
             RowBlock block = isDense ? reader.readBlock(partition.firstRow() + start, end - start) : null;
             for (int index = 0; index < sampledCount; index++) {
                 int row = sampledRows[index];
-                RowBlock rows = sample.computeIfAbsent(labels[row], label -> new RowBlock(workspace.getDimension(), 4));
                 if (block != null) {
-                    rows.addRow(block, row - start);
+                    addToSample(sample, labels[row], block, row - start);
                 } else {
-                    rows.addRow(reader.readBlock(partition.firstRow() + row, 1), 0);
+                    addToSample(sample, labels[row], reader.readBlock(partition.firstRow() + row, 1), 0);
                 }
             }
         }
         return sample;
+    }
+
+    /** The rows of the partition that {@code selectors} contain. */
+    private record Candidates(SampleSelectors selectors, RowBlock rows) {
+        void addSelectedRows(RowBlock block, int[] labels) {
+            for (int row = 0; row < labels.length; row++) {
+                if (selectors.containsRow(labels[row], block.getIds()[row])) {
+                    rows.addRow(block, row);
+                }
+            }
+        }
     }
 
     private record Cached<T>(int levelCount, T value, long byteCount) {}

@@ -97,6 +97,7 @@ sealed interface PartitionTask<T> {
         @Override
         public void fetchValues(SharedValues values, BuildJob job) {
             values.getLevels(job, levelCount);
+            values.getOpenNodes(job, levelCount - 1);
         }
 
         @Override
@@ -105,7 +106,7 @@ sealed interface PartitionTask<T> {
             Level level = workspace.getValues().getLevels(job, levelCount).getLast();
             return index -> {
                 PartitionState state = workspace.getPartitionState(index);
-                int[] labels = state.getLabels(job, levelCount);
+                int[] labels = state.getLabels(job, levelCount, workspace.getCandidateSelectors(job, levelCount));
                 return node.scheduler()
                         .runWork(
                                 Scheduler.WorkClass.BACKGROUND,

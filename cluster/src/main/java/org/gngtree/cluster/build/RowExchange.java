@@ -209,29 +209,27 @@ final class RowExchange {
     }
 
     private ByteBuffer serveSample(Workspace workspace, PullRequest request) {
-        List<Map<Integer, RowBlock>> samples = new ArrayList<>();
-        int size = Integer.BYTES;
-        while (samples.size() < request.partitions().size()
-                && (samples.isEmpty() || size < node.settings().transferBytes())) {
+        RowSegments.Encoder encoder = new RowSegments.Encoder(workspace.getDimension());
+        int count = 0;
+        for (;
+                count < request.partitions().size()
+                        && (count == 0
+                                || encoder.getUnpackedSize() < node.settings().transferBytes());
+                count++) {
             Map<Integer, RowBlock> sample = workspace
-                    .getPartitionState(request.partitions().get(samples.size()))
+                    .getPartitionState(request.partitions().get(count))
                     .getSample(request.job(), request.levelCount());
-            samples.add(sample);
             for (int label : request.keys()) {
                 RowBlock rows = sample.get(label);
-                size += rows == null ? 0 : RowSegments.getSize(rows.getRowCount(), rows.getDimension());
-            }
-        }
-        ByteBuffer reply = Codec.allocateBulk(size).putInt(samples.size());
-        for (Map<Integer, RowBlock> sample : samples) {
-            for (int label : request.keys()) {
-                RowBlock rows = sample.get(label);
-                if (rows != null) {
-                    RowSegments.appendSegment(reply, rows, label);
+                for (int row = 0; rows != null && row < rows.getRowCount(); row++) {
+                    encoder.addRow(rows, row, label);
                 }
             }
         }
-        return reply;
+        ByteBuffer segment = encoder.finishSegment();
+        return Codec.allocateBulk(Integer.BYTES + segment.remaining())
+                .putInt(count)
+                .put(segment);
     }
 
     private static ByteBuffer serveShard(Workspace workspace, PullRequest request) {

@@ -40,14 +40,17 @@ final class RowPush {
             List<String> builders) {
         return workspace.getShuffleStore().useSortedRows(job, levelCount, List.of(partitionIndex), rows -> {
             Map<String, SortedMap<Integer, byte[]>> segmentsByBuilder = new TreeMap<>();
-            for (int shardIndex = 0; shardIndex < builders.size(); shardIndex++) {
-                ByteBuffer segment = rows.getSegment(shardIndex);
-                byte[] bytes = new byte[segment.remaining()];
-                segment.get(bytes);
-                segmentsByBuilder
-                        .computeIfAbsent(builders.get(shardIndex), key -> new TreeMap<>())
-                        .put(shardIndex, bytes);
-            }
+            node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+                for (int shardIndex = 0; shardIndex < builders.size(); shardIndex++) {
+                    ByteBuffer segment = rows.encodeSegment(shardIndex);
+                    byte[] bytes = new byte[segment.remaining()];
+                    segment.get(bytes);
+                    segmentsByBuilder
+                            .computeIfAbsent(builders.get(shardIndex), key -> new TreeMap<>())
+                            .put(shardIndex, bytes);
+                }
+                return true;
+            });
             List<Map.Entry<String, SortedMap<Integer, byte[]>>> messages =
                     new ArrayList<>(segmentsByBuilder.entrySet());
             Collections.rotate(messages, partitionIndex);

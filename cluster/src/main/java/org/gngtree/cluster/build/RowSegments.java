@@ -3,88 +3,89 @@ package org.gngtree.cluster.build;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.io.FloatCodec;
+import org.gngtree.core.io.RowPacker;
 
 /**
- * The wire form of labelled rows of one partition, in little-endian heap buffers. Segments can be concatenated.
- *
- * <pre>
- * int64 base id | int32 row count | for each row: int32 label | int32 id minus base id | float32 values
- * </pre>
+ * The wire form of labelled rows: a block of {@link RowPacker}, then for each row the LEB128 XOR of its label and the
+ * previous one. A segment without rows has no bytes, and segments can be concatenated.
  */
 final class RowSegments {
-    static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
-    private static final int ROW_PREFIX_BYTES = 2 * Integer.BYTES;
-
     private RowSegments() {}
 
-    /** Returns the size of a segment. One without rows has no bytes. */
-    static int getSize(int rowCount, int dimension) {
-        return rowCount == 0 ? 0 : Math.addExact(HEADER_BYTES, Math.multiplyExact(rowCount, getRowSize(dimension)));
-    }
+    /** Collects rows and encodes them as one segment. Not thread-safe. */
+    static final class Encoder {
+        private final RowPacker packer = new RowPacker();
+        private final RowBlock rows;
+        private int[] labels = new int[0];
+        private ByteBuffer buffer = Buffers.allocate(0);
 
-    static int getRowSize(int dimension) {
-        return ROW_PREFIX_BYTES + dimension * Float.BYTES;
-    }
-
-    static void writeHeader(ByteBuffer buffer, int offset, long baseId, int rowCount) {
-        buffer.putLong(offset, baseId).putInt(offset + Long.BYTES, rowCount);
-    }
-
-    static void writeRow(ByteBuffer buffer, int offset, long baseId, int label, RowBlock rows, int row) {
-        int dimension = rows.getDimension();
-        buffer.putInt(offset, label).putInt(offset + Integer.BYTES, (int) (rows.getIds()[row] - baseId));
-        FloatCodec.encodeFloats(
-                rows.getValues(),
-                row * dimension,
-                buffer.array(),
-                buffer.arrayOffset() + offset + ROW_PREFIX_BYTES,
-                dimension);
-    }
-
-    /** Appends a segment of at least one row, all with one label. */
-    static void appendSegment(ByteBuffer buffer, RowBlock rows, int label) {
-        long baseId = rows.getIds()[0];
-        int offset = buffer.position();
-        writeHeader(buffer, offset, baseId, rows.getRowCount());
-        offset += HEADER_BYTES;
-        for (int row = 0; row < rows.getRowCount(); row++, offset += getRowSize(rows.getDimension())) {
-            writeRow(buffer, offset, baseId, label, rows, row);
+        Encoder(int dimension) {
+            rows = new RowBlock(dimension, 0);
         }
-        buffer.position(offset);
+
+        void addRow(RowBlock source, int row, int label) {
+            if (rows.getRowCount() == labels.length) {
+                labels = Arrays.copyOf(labels, 2 * labels.length + 1);
+            }
+            labels[rows.getRowCount()] = label;
+            rows.addRow(source, row);
+        }
+
+        /** Returns the size of the collected rows before packing. */
+        int getUnpackedSize() {
+            return rows.getSerializedSize();
+        }
+
+        /** Returns the segment in a heap buffer that the next call overwrites, and starts a new one. */
+        ByteBuffer finishSegment() {
+            int rowCount = rows.getRowCount();
+            buffer.clear();
+            if (rowCount > 0) {
+                int maxSize = RowPacker.getMaxSize(rowCount, rows.getDimension()) + rowCount * Buffers.MAX_VARINT_SIZE;
+                if (buffer.capacity() < maxSize) {
+                    buffer = Buffers.allocate(maxSize + maxSize / 8);
+                }
+                packer.packRows(rows, buffer);
+                for (int row = 0; row < rowCount; row++) {
+                    Buffers.putVarint(buffer, labels[row] ^ (row == 0 ? 0 : labels[row - 1]));
+                }
+                rows.clear();
+            }
+            return buffer.flip();
+        }
     }
 
     /** Collects the rows of segments into one block per label. Not thread-safe. */
     static final class Collector {
+        private final RowPacker packer = new RowPacker();
         private final int[] sortedLabels;
         private final RowBlock[] blocks;
-        private final float[] values;
+        private final RowBlock scratch;
 
         /** Creates a collector that appends the rows of {@code sortedLabels[i]} to {@code blocks.get(i)}. */
         Collector(int[] sortedLabels, List<RowBlock> blocks) {
             this.sortedLabels = sortedLabels;
             this.blocks = blocks.toArray(RowBlock[]::new);
-            this.values = new float[blocks.getFirst().getDimension()];
+            this.scratch = new RowBlock(blocks.getFirst().getDimension(), 0);
         }
 
         /** Adds the rows of all remaining segments of {@code buffer}. */
         void addSegments(ByteBuffer buffer) {
             while (buffer.hasRemaining()) {
-                long baseId = buffer.getLong();
-                addRows(buffer, baseId, buffer.getInt());
+                scratch.clear();
+                packer.unpackRows(buffer, scratch);
+                distributeRows(buffer);
             }
         }
 
-        private void addRows(ByteBuffer buffer, long baseId, int rowCount) {
-            int offset = buffer.position();
-            for (int row = 0; row < rowCount; row++, offset += getRowSize(values.length)) {
-                FloatCodec.decodeFloats(
-                        buffer.array(), buffer.arrayOffset() + offset + ROW_PREFIX_BYTES, values, 0, values.length);
-                blocks[Arrays.binarySearch(sortedLabels, buffer.getInt(offset))].addRow(
-                        baseId + buffer.getInt(offset + Integer.BYTES), values, 0);
+        private void distributeRows(ByteBuffer labels) {
+            int label = 0;
+            for (int row = 0; row < scratch.getRowCount(); row++) {
+                label ^= (int) Buffers.getVarint(labels);
+                blocks[Arrays.binarySearch(sortedLabels, label)].addRow(scratch, row);
             }
-            buffer.position(offset);
         }
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -33,19 +34,26 @@ final class SegmentFile implements AutoCloseable {
         }
     }
 
-    /** Appends the remaining bytes of {@code segments}, and returns their position. */
-    long appendSegments(ByteBuffer segments) {
+    /** Appends the heap buffers that {@code segments} returns for the indexes below {@code segmentCount}. */
+    Index appendSegments(Scheduler.WorkClass workClass, int segmentCount, IntFunction<ByteBuffer> segments) {
         appendLock.lock();
         try {
             if (hasFailed) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "an earlier write to the scratch file failed");
             }
-            long position = size;
+            Index index = new Index(this, size, new int[segmentCount + 1], new int[segmentCount]);
             hasFailed = true;
-            size += segments.remaining();
-            file.appendBytes(segments);
+            size += file.writeContents(workClass, output -> {
+                for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+                    ByteBuffer segment = segments.apply(segmentIndex);
+                    output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
+                    index.offsets[segmentIndex + 1] = Math.addExact(index.offsets[segmentIndex], segment.remaining());
+                    index.checksums[segmentIndex] = computeChecksum(segment);
+                }
+                return index.offsets[segmentCount];
+            });
             hasFailed = false;
-            return position;
+            return index;
         } finally {
             appendLock.unlock();
         }
@@ -85,10 +93,21 @@ final class SegmentFile implements AutoCloseable {
         }
     }
 
-    static int computeChecksum(ByteBuffer segment) {
+    private static int computeChecksum(ByteBuffer segment) {
         CRC32C checksum = new CRC32C();
         checksum.update(segment);
         return (int) checksum.getValue();
+    }
+
+    /** The segments of one append, which starts at {@code position}. It takes eight bytes per segment. */
+    record Index(SegmentFile owner, long position, int[] offsets, int[] checksums) {
+        Location getLocation(int segmentIndex) {
+            return new Location(
+                    owner,
+                    position + offsets[segmentIndex],
+                    offsets[segmentIndex + 1] - offsets[segmentIndex],
+                    checksums[segmentIndex]);
+        }
     }
 
     /** Where a segment is stored. */

@@ -93,6 +93,7 @@ final class ShuffleStore {
             Run run = getRun(partitions.get(count));
             int memberCount = run.partitions().size();
             SegmentFile.Location location = storeRun(job, levelCount, run)
+                    .segments()
                     .getLocation(SortedRows.getSegmentIndex(
                             shard, run.partitions().indexOf(partitions.get(count)), memberCount));
             locationsByRun.computeIfAbsent(run, key -> new ArrayList<>()).add(location);
@@ -109,30 +110,26 @@ final class ShuffleStore {
         List<int[]> labels =
                 states.stream().map(state -> state.getLabels(job, levelCount)).toList();
         return Tasks.runWithPermit(
-                sortPermits,
-                () -> action.apply(
-                        new SortedRows(node.scheduler(), workspace.getDimension(), states, labels, shardMap)));
+                sortPermits, () -> action.apply(new SortedRows(workspace.getDimension(), states, labels, shardMap)));
     }
 
     /** Stores pushed segments of one partition, by shard index. */
     void addToInbox(int partitionIndex, SortedMap<Integer, byte[]> segments) {
-        ByteBuffer bytes = ByteBuffer.allocate(
-                segments.values().stream().mapToInt(segment -> segment.length).sum());
-        segments.values().forEach(bytes::put);
-        workspace.getStore().checkSpace(bytes.capacity());
+        List<byte[]> contents = List.copyOf(segments.values());
+        workspace
+                .getStore()
+                .checkSpace(
+                        contents.stream().mapToLong(segment -> segment.length).sum());
         SegmentFile file = inbox.getValue(true, () -> {
             SegmentFile created = new SegmentFile(node.scheduler(), workspace.getStore(), 0);
             files.add(created);
             return created;
         });
-        long position = file.appendSegments(bytes.flip());
-        for (Map.Entry<Integer, byte[]> entry : segments.entrySet()) {
-            byte[] segment = entry.getValue();
-            inboxLocations.put(
-                    new InboxKey(entry.getKey(), partitionIndex),
-                    new SegmentFile.Location(
-                            file, position, segment.length, SegmentFile.computeChecksum(ByteBuffer.wrap(segment))));
-            position += segment.length;
+        SegmentFile.Index index = file.appendSegments(
+                Scheduler.WorkClass.DISK, contents.size(), segment -> ByteBuffer.wrap(contents.get(segment)));
+        int segment = 0;
+        for (int shardIndex : segments.keySet()) {
+            inboxLocations.put(new InboxKey(shardIndex, partitionIndex), index.getLocation(segment++));
         }
     }
 
@@ -164,23 +161,23 @@ final class ShuffleStore {
     }
 
     private StoredRun writeRun(Run run, SortedRows rows) {
-        int[] checksums = node.scheduler()
-                .runWork(
-                        Scheduler.WorkClass.BACKGROUND,
-                        () -> IntStream.range(0, rows.getOffsets().length - 1)
-                                .map(index -> SegmentFile.computeChecksum(rows.getSegment(index)))
-                                .toArray());
+        long rowCount = run.partitions().stream()
+                .mapToLong(index ->
+                        workspace.getPartitionState(index).getPartition().rowCount())
+                .sum();
         SegmentFile file = new SegmentFile(
-                node.scheduler(), workspace.getStore(), rows.getBytes().remaining());
+                node.scheduler(), workspace.getStore(), rowCount * workspace.getDimension() * Float.BYTES);
         try {
-            file.appendSegments(rows.getBytes());
+            SegmentFile.Index index =
+                    file.appendSegments(Scheduler.WorkClass.BACKGROUND, rows.getSegmentCount(), rows::encodeSegment);
+            files.add(file);
+            run.partitions()
+                    .forEach(partition -> workspace.getPartitionState(partition).clearCaches());
+            return new StoredRun(index, rows.getRowChecksums());
         } catch (RuntimeException error) {
             file.close();
             throw error;
         }
-        files.add(file);
-        run.partitions().forEach(index -> workspace.getPartitionState(index).clearCaches());
-        return new StoredRun(file, rows.getOffsets(), checksums, rows.getRowChecksums());
     }
 
     private ByteBuffer readSegments(Map<Run, List<SegmentFile.Location>> locationsByRun, int partitionCount, int size) {
@@ -201,15 +198,7 @@ final class ShuffleStore {
 
     private record Run(List<Integer> partitions) {}
 
-    private record StoredRun(SegmentFile file, int[] offsets, int[] checksums, long[] rowChecksums) {
-        SegmentFile.Location getLocation(int segmentIndex) {
-            return new SegmentFile.Location(
-                    file,
-                    offsets[segmentIndex],
-                    offsets[segmentIndex + 1] - offsets[segmentIndex],
-                    checksums[segmentIndex]);
-        }
-    }
+    private record StoredRun(SegmentFile.Index segments, long[] rowChecksums) {}
 
     private record InboxKey(int shardIndex, int partitionIndex) {}
 }

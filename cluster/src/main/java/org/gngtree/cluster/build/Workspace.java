@@ -13,10 +13,8 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Hashes;
-import org.jspecify.annotations.Nullable;
 
 /** The state of one build on one node. All of it can be recomputed, so losing it costs time only. */
 final class Workspace {
@@ -24,11 +22,12 @@ final class Workspace {
     private final BlobStore store;
     private final TreeParameters parameters;
     private final int dimension;
-    private final long shardBytes;
+    private final long subtreeRowLimit;
     private final List<Partition> partitions;
     private final SharedValues values;
     private final Map<Integer, PartitionState> partitionStates = new ConcurrentHashMap<>();
-    private final Memoizer<Integer, @Nullable SampleSelector[]> selectorsByLevel = new Memoizer<>();
+    private final Memoizer<Integer, SampleSelectors> selectorsByLevel = new Memoizer<>();
+    private final Memoizer<Integer, SampleSelectors> candidateSelectorsByLevel = new Memoizer<>();
 
     private final Memoizer<Integer, ShardBuilder.Result> shardResults = new Memoizer<>();
     private final ExecutionPlan plan;
@@ -42,7 +41,7 @@ final class Workspace {
         this.store = store;
         this.parameters = new TreeParameters(specification.seed(), specification.leafSize());
         this.dimension = catalog.requireDataset(specification.dataset()).dimension();
-        this.shardBytes = catalog.requireBuild(buildId).subtreeRowLimit() * dimension * Float.BYTES;
+        this.subtreeRowLimit = catalog.requireBuild(buildId).subtreeRowLimit();
         this.partitions = Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount());
         this.values = new SharedValues(node);
         this.plan = specification.plan();
@@ -68,7 +67,7 @@ final class Workspace {
 
     /** Returns the target size of the rows of a shard. */
     long getShardBytes() {
-        return shardBytes;
+        return subtreeRowLimit * dimension * Float.BYTES;
     }
 
     SharedValues getValues() {
@@ -101,19 +100,21 @@ final class Workspace {
                 partitionIndex, index -> new PartitionState(this, partitions.get(index)));
     }
 
-    /** Returns the sample selector of each open label after {@code levelCount} levels, indexed by label. */
-    @Nullable
-    SampleSelector[] getSelectors(BuildJob job, int levelCount) {
-        return selectorsByLevel.getValue(levelCount, () -> {
-            SharedValues.OpenNodes openNodes = values.getOpenNodes(job, levelCount);
-            int[] labels = openNodes.labels();
-            @Nullable SampleSelector[] selectors = new SampleSelector[labels[labels.length - 1] + 1];
-            for (int index = 0; index < labels.length; index++) {
-                selectors[labels[index]] =
-                        SampleSelector.of(parameters, openNodes.specs().get(index));
-            }
-            return selectors;
-        });
+    /** Returns the selectors of the open nodes after {@code levelCount} levels. */
+    SampleSelectors getSelectors(BuildJob job, int levelCount) {
+        return selectorsByLevel.getValue(
+                levelCount, () -> SampleSelectors.selectSamples(parameters, values.getOpenNodes(job, levelCount)));
+    }
+
+    /** Returns selectors that normally include those of {@link #getSelectors}, and are known before the census. */
+    SampleSelectors getCandidateSelectors(BuildJob job, int levelCount) {
+        return candidateSelectorsByLevel.getValue(
+                levelCount,
+                () -> SampleSelectors.selectCandidates(
+                        parameters,
+                        values.getLevels(job, levelCount).getLast(),
+                        values.getOpenNodes(job, levelCount - 1),
+                        subtreeRowLimit));
     }
 
     ExecutionPlan getPlan() {

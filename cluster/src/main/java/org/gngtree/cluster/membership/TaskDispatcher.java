@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
@@ -41,7 +41,7 @@ public final class TaskDispatcher<R> {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration WORKER_BACKOFF = Duration.ofSeconds(2);
     /** A worker steals only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
-    private static final double MAX_WEIGHT_RATIO = 1.12;
+    private static final double MAX_WEIGHT_RATIO = 1.19;
 
     /** A worker gets more tasks than it has memory for, because a task ends with transfers that need none. */
     private static final int EXTRA_SLOT_COUNT = 1;
@@ -217,12 +217,6 @@ public final class TaskDispatcher<R> {
                         .filter(worker -> hasFreeSlot(worker) && !task.triedWorkers.contains(worker.name))
                         .min(Comparator.comparingInt(worker -> worker.runningCount))
                         .ifPresent(worker -> startAttempt(worker, task));
-                // The worker of a straggler would delay its queued tasks as well.
-                task.triedWorkers.forEach(name -> {
-                    if (getWorker(name).runningCount >= getWorker(name).slotCount) {
-                        orphanQueue(getWorker(name));
-                    }
-                });
             }
         }
     }
@@ -247,6 +241,10 @@ public final class TaskDispatcher<R> {
                         finishedNanos.add(
                                 (long) ((node.scheduler().getNanoTime() - startNanoTime) / getRelativeSize(task)));
                         unfinishedCount--;
+                        if (task.runningCount > 1 && !worker.name.equals(task.triedWorkers.getFirst())) {
+                            // A worker that a duplicate has overtaken would delay its queued tasks as well.
+                            orphanQueue(getWorker(task.triedWorkers.getFirst()));
+                        }
                         sink.accept(task.index, result);
                     }
                     fillSlot(worker);
@@ -271,7 +269,7 @@ public final class TaskDispatcher<R> {
     private static final class Task {
         private final int index;
         private final long weight;
-        private final Set<String> triedWorkers = new TreeSet<>();
+        private final SequencedSet<String> triedWorkers = new LinkedHashSet<>();
         private long startNanoTime;
         private int runningCount;
         private int failureCount;

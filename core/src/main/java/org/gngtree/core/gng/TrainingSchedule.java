@@ -65,7 +65,15 @@ final class TrainingSchedule {
     }
 
     long getSlot(long id) {
-        return Math.unsignedMultiplyHigh(Hashes.combine(spec.key(), id), slotCount);
+        return getSlot(spec.key(), slotCount, id);
+    }
+
+    static long getSlot(long key, long slotCount, long id) {
+        return Math.unsignedMultiplyHigh(Hashes.combine(key, id), slotCount);
+    }
+
+    long getSlotCount() {
+        return slotCount;
     }
 
     /** Returns the length of the prefix of slots that some round uses. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 
@@ -112,7 +113,19 @@ public final class Level {
         return splitters;
     }
 
-    int getFirstChildLabel() {
+    /** Returns the specs that the children of {@code parents}, in label order, would have with {@code rowCount} rows each. */
+    public List<NodeSpec> predictChildSpecs(List<NodeSpec> parents, long rowCount) {
+        List<NodeSpec> children = new ArrayList<>(getChildCount());
+        for (int index = 0; index < parentLabels.length; index++) {
+            NodeSpec parent = parents.get(index);
+            for (int child = 0; child < splitters.get(index).getChildCount(); child++) {
+                children.add(parent.createChild(child, rowCount, parent.minId(), parent.maxId()));
+            }
+        }
+        return children;
+    }
+
+    public int getFirstChildLabel() {
         return firstChildLabels[0];
     }
 
