@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ReduceTree {
     private static final RpcMethod<Request, byte[]> REDUCE = RpcMethod.define(
             "build.reduce", RpcMethod.Purpose.TRAINING, RpcMethod.LONG_TIMEOUT, Request.class, byte[].class);
+
+    /** The same for training rounds, whose bytes are reported separately. */
+    private static final RpcMethod<Request, byte[]> ACCUMULATE = RpcMethod.define(
+            "build.accumulate", RpcMethod.Purpose.STATISTICS, RpcMethod.LONG_TIMEOUT, Request.class, byte[].class);
+
     private static final int AGGREGATOR_CANDIDATE_COUNT = 2;
 
     private final NodeContext node;
@@ -34,7 +39,10 @@ final class ReduceTree {
         this.rowExchange = rowExchange;
         this.recorder = recorder;
         this.node = node;
-        workspaces.registerHandler(REDUCE, (workspace, request) -> handleRequest(workspace, request, request.task()));
+        for (RpcMethod<Request, byte[]> method : List.of(REDUCE, ACCUMULATE)) {
+            workspaces.registerHandler(
+                    method, (workspace, request) -> handleRequest(workspace, request, request.task()));
+        }
     }
 
     /** Returns the merged result of all partitions, of which there must be at least one. */
@@ -80,8 +88,9 @@ final class ReduceTree {
             groupSize *= fanOut;
         }
         int childHeight = height - 1;
+        RpcMethod<Request, byte[]> method = task instanceof PartitionTask.Accumulate ? ACCUMULATE : REDUCE;
         BiFunction<String, List<Integer>, byte[]> call = (worker, indexes) ->
-                node.peers().callNode(worker, REDUCE, new Request(job, task, indexes, childHeight));
+                node.peers().callNode(worker, method, new Request(job, task, indexes, childHeight));
         Total<T> total = new Total<>(task);
         Consumer<byte[]> sink = reply -> total.addResult(task.decodeResult(reply));
         if (childHeight == 0) {

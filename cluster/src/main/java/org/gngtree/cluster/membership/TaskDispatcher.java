@@ -31,13 +31,16 @@ import org.jspecify.annotations.Nullable;
  * Runs idempotent tasks that any worker can execute, with retries and speculation.
  *
  * <p>Tasks are queued from the heaviest down, each on the worker with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
- * the workers remember. The tasks of an unavailable worker go to the others. Once nothing is queued, a straggling task
- * gets a duplicate, and the first result wins.
+ * the workers remember. The tasks of an unavailable worker go to the others. A straggling task gets a duplicate, and the first result wins.
  *
  * @param <R> the result type
  */
 public final class TaskDispatcher<R> {
     private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofMinutes(3));
+
+    /** Lengthens the delay while tasks are queued. A duplicate then adds load without ending the work sooner. */
+    private static final int EARLY_SPECULATION_FACTOR = 3;
+
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration WORKER_BACKOFF = Duration.ofSeconds(2);
     /** A worker steals only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
@@ -178,7 +181,6 @@ public final class TaskDispatcher<R> {
             return false;
         }
         queuedCount--;
-        worker.startedWeight += task.weight;
         startAttempt(worker, task);
         return true;
     }
@@ -208,14 +210,16 @@ public final class TaskDispatcher<R> {
     }
 
     private void speculateOnStragglers() {
-        long delayNanos = SPECULATION.getDelayNanos(finishedNanos, Math.min(workers.size(), unfinishedCount));
+        long delayNanos = SPECULATION.getDelayNanos(finishedNanos, Math.min(workers.size(), unfinishedCount))
+                * (queuedCount == 0 ? 1 : EARLY_SPECULATION_FACTOR);
         for (Task task : List.copyOf(runningTasks)) {
             Duration delay = Duration.ofNanos((long) (delayNanos * getRelativeSize(task)));
             if (task.runningCount < MAX_CONCURRENT_ATTEMPT_COUNT
                     && node.tasks().hasElapsed(task.startNanoTime, delay)) {
                 workers.values().stream()
                         .filter(worker -> hasFreeSlot(worker) && !task.triedWorkers.contains(worker.name))
-                        .min(Comparator.comparingInt(worker -> worker.runningCount))
+                        .min(Comparator.<WorkerState>comparingInt(worker -> worker.runningCount)
+                                .thenComparingLong(worker -> worker.startedWeight))
                         .ifPresent(worker -> startAttempt(worker, task));
             }
         }
@@ -229,6 +233,7 @@ public final class TaskDispatcher<R> {
     private void startAttempt(WorkerState worker, Task task) {
         long startNanoTime = node.scheduler().getNanoTime();
         worker.runningCount++;
+        worker.startedWeight += task.weight;
         task.runningCount++;
         task.startNanoTime = startNanoTime;
         task.triedWorkers.add(worker.name);

@@ -30,6 +30,7 @@ public record RpcMethod<Q, R>(
         CONTROL(Transport.Lane.INTERACTIVE),
         QUERY(Transport.Lane.INTERACTIVE),
         LARGE_QUERY(Transport.Lane.BULK),
+        STATISTICS(Transport.Lane.BULK),
         TRAINING(Transport.Lane.BULK),
         SHUFFLE(Transport.Lane.BULK),
         REPLICATION(Transport.Lane.BULK);
