@@ -5,8 +5,10 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.core.data.ByteSource;
 
-/** Counts the reads of a {@link ByteSource}. */
-record CountingSource(ByteSource source, AtomicLong readCount, AtomicLong byteCount) implements ByteSource {
+/** Counts the 4 KiB pages that the reads of a {@link ByteSource} touch. */
+record CountingSource(ByteSource source, AtomicLong pageCount) implements ByteSource {
+    private static final int PAGE_SIZE = 4096;
+
     @Override
     public long getSize() throws IOException {
         return source.getSize();
@@ -14,8 +16,7 @@ record CountingSource(ByteSource source, AtomicLong readCount, AtomicLong byteCo
 
     @Override
     public void readFully(long position, ByteBuffer destination) throws IOException {
-        readCount.incrementAndGet();
-        byteCount.addAndGet(destination.remaining());
+        pageCount.addAndGet(Math.ceilDiv(position + destination.remaining(), PAGE_SIZE) - position / PAGE_SIZE);
         source.readFully(position, destination);
     }
 

@@ -1,0 +1,149 @@
+package org.gngtree.benchmarks.shard;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.gngtree.core.io.FileByteSource;
+import org.gngtree.core.local.LocalIndex;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchCounts;
+import org.gngtree.core.search.SearchResult;
+import org.gngtree.core.search.SearchTask;
+import org.gngtree.core.search.ShardRouter;
+import org.gngtree.core.search.ShardSearcher;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.Shard;
+
+/** A local index that is searched on one thread, whole or in the steps of a cluster, and the work of those searches. */
+final class BenchmarkIndex {
+    private final List<Shard> shards = new ArrayList<>();
+    private final AtomicLong pageCount = new AtomicLong();
+    private final ShardRouter router;
+    private final int workerCount;
+    private SearchCounts counts = new SearchCounts();
+    private long routerNanos;
+    private long seedNanos;
+    private long selectedShardCount;
+
+    /** @param workerCount the workers among which the shards are dealt in turn, or 0 to search without the router */
+    BenchmarkIndex(Path directory, boolean residentCodes, int workerCount) throws IOException {
+        this.workerCount = workerCount;
+        Path manifestPath = LocalIndex.getManifestPath(directory);
+        Manifest manifest = Manifest.fromBytes(Files.readAllBytes(manifestPath));
+        router = new ShardRouter(manifest);
+        long startNanos = System.nanoTime();
+        for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
+            shards.add(Shard.open(
+                    new CountingSource(FileByteSource.open(LocalIndex.getShardPath(directory, shard)), pageCount),
+                    LocalIndex.INSTANCE_ID,
+                    residentCodes));
+        }
+        System.out.printf(
+                "opened %d shards of %d subtrees in %.2f s; %d rows/leaf; %.1f bytes/row in memory; manifest %d KiB%n",
+                shards.size(),
+                manifest.getUpperTree().getSubtreeLabels().length,
+                (System.nanoTime() - startNanos) / 1e9,
+                manifest.getRowCount() / manifest.getLeafCount(),
+                (double) shards.stream().mapToLong(Shard::getMemoryBytes).sum() / manifest.getRowCount(),
+                Files.size(manifestPath) / 1024);
+    }
+
+    /** Returns the answers to one batch. */
+    List<Hits> searchQueries(List<Query> queries) throws IOException {
+        if (workerCount == 0) {
+            return runTasks(queries.stream()
+                    .map(query -> SearchTask.create(shards, query, Double.POSITIVE_INFINITY))
+                    .toList());
+        }
+        List<SearchTask> tasks = new ArrayList<>();
+        List<BitSet> selections = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        for (Query query : queries) {
+            selections.add(router.selectSeedShards(query));
+            tasks.add(createTask(selections.getLast(), query, Double.POSITIVE_INFINITY, -1));
+        }
+        List<Hits> seedHits = runTasks(tasks);
+        long routerStartNanos = System.nanoTime();
+        seedNanos += routerStartNanos - startNanos;
+        for (int index = 0; index < queries.size(); index++) {
+            Query query = queries.get(index);
+            BitSet selection = router.selectShards(query, seedHits.get(index).getBound(query));
+            selectedShardCount += selection.cardinality();
+            selection.andNot(selections.get(index));
+            selections.set(index, selection);
+        }
+        routerNanos += System.nanoTime() - routerStartNanos;
+        return searchWorkers(queries, seedHits, selections);
+    }
+
+    private List<Hits> searchWorkers(List<Query> queries, List<Hits> seedHits, List<BitSet> selections)
+            throws IOException {
+        List<List<Hits>> replies = new ArrayList<>(List.of(seedHits));
+        for (int worker = 0; worker < workerCount; worker++) {
+            List<SearchTask> tasks = new ArrayList<>();
+            for (int index = 0; index < queries.size(); index++) {
+                Query query = queries.get(index);
+                tasks.add(createTask(selections.get(index), query, seedHits.get(index).getBound(query), worker));
+            }
+            replies.add(runTasks(tasks));
+        }
+        List<Hits> answers = new ArrayList<>();
+        for (Query query : queries) {
+            int index = answers.size();
+            answers.add(Hits.merge(query, replies.stream().map(reply -> reply.get(index)).toList()));
+        }
+        return answers;
+    }
+
+    /** @param worker the worker whose part of {@code selection} is searched, or -1 for all of it */
+    private SearchTask createTask(BitSet selection, Query query, double bound, int worker) {
+        List<Shard> selected = new ArrayList<>();
+        for (int shard = Math.max(0, worker); shard < shards.size(); shard += worker < 0 ? 1 : workerCount) {
+            if (selection.get(shard)) {
+                selected.add(shards.get(shard));
+            }
+        }
+        return SearchTask.create(selected, query, bound);
+    }
+
+    private List<Hits> runTasks(List<SearchTask> tasks) throws IOException {
+        List<Hits> answers = new ArrayList<>();
+        for (SearchResult result : ShardSearcher.runTasks(tasks)) {
+            counts.addCounts(result.counts());
+            answers.add(Objects.requireNonNull(result.hits()));
+        }
+        return answers;
+    }
+
+    void resetWork() {
+        pageCount.set(0);
+        counts = new SearchCounts();
+        routerNanos = 0;
+        seedNanos = 0;
+        selectedShardCount = 0;
+    }
+
+    /** Describes the mean work of the {@code queryCount} queries since {@link #resetWork}. */
+    String describeWork(int queryCount) {
+        String work = "%5d reads, %5d pages; rows: %8d filtered, %6d compared"
+                .formatted(
+                        counts.getReadCount() / queryCount,
+                        pageCount.get() / queryCount,
+                        counts.getFilteredRowCount() / queryCount,
+                        counts.getComparedRowCount() / queryCount);
+        return workerCount == 0
+                ? work
+                : "%s; ms: seed %.2f, router %.2f; %d shards"
+                        .formatted(
+                                work,
+                                seedNanos / 1e6 / queryCount,
+                                routerNanos / 1e6 / queryCount,
+                                selectedShardCount / queryCount);
+    }
+}

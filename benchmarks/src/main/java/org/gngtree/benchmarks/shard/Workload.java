@@ -1,0 +1,69 @@
+package org.gngtree.benchmarks.shard;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.Query;
+
+/** A kind of query. Range queries are sized for each probe by searching the index. */
+enum Workload {
+    KNN_10,
+    KNN_100,
+    KNN_1000,
+    RADIUS,
+    BOX;
+
+    private static final int RADIUS_HIT_COUNT = 100;
+    private static final int MIN_BOX_HIT_COUNT = 100;
+    private static final int MAX_BOX_HIT_COUNT = 1000;
+    private static final int MAX_BOX_TRIAL_COUNT = 12;
+
+    static Workload parse(String name) {
+        return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    Query createQuery(float[] probe, BenchmarkIndex index) throws IOException {
+        return switch (this) {
+            case KNN_10 -> new Query.Knn(probe, 10);
+            case KNN_100 -> new Query.Knn(probe, 100);
+            case KNN_1000 -> new Query.Knn(probe, 1000);
+            case RADIUS -> new Query.Radius(probe, findRadius(probe, index), -1, Query.MAX_HIT_COUNT);
+            case BOX -> findCube(probe, index);
+        };
+    }
+
+    private static double findRadius(float[] probe, BenchmarkIndex index) throws IOException {
+        Query query = new Query.Knn(probe, RADIUS_HIT_COUNT);
+        return Math.sqrt(index.searchQueries(List.of(query)).getFirst().getBound(query));
+    }
+
+    /** Bisects the half-width, between that of the cube inside the radius query's ball and that of the cube around it. */
+    private static Query findCube(float[] probe, BenchmarkIndex index) throws IOException {
+        double maxHalfWidth = findRadius(probe, index);
+        double minHalfWidth = maxHalfWidth / Math.sqrt(probe.length);
+        for (int trial = 0; trial < MAX_BOX_TRIAL_COUNT; trial++) {
+            double halfWidth = Math.cbrt(minHalfWidth * minHalfWidth * maxHalfWidth);
+            Query cube = createCube(probe, (float) halfWidth);
+            Hits hits = index.searchQueries(List.of(cube.withPage(-1, MAX_BOX_HIT_COUNT + 1))).getFirst();
+            if (hits.ids().length > MAX_BOX_HIT_COUNT) {
+                maxHalfWidth = halfWidth;
+            } else if (hits.ids().length < MIN_BOX_HIT_COUNT) {
+                minHalfWidth = halfWidth;
+            } else {
+                return cube;
+            }
+        }
+        return createCube(probe, (float) minHalfWidth);
+    }
+
+    private static Query createCube(float[] centre, float halfWidth) {
+        float[] lower = centre.clone();
+        float[] upper = centre.clone();
+        for (int axis = 0; axis < centre.length; axis++) {
+            lower[axis] -= halfWidth;
+            upper[axis] += halfWidth;
+        }
+        return new Query.Box(lower, upper, -1, Query.MAX_HIT_COUNT);
+    }
+}
