@@ -57,8 +57,10 @@ final class BenchmarkIndex {
     /** Returns the answers to one batch. */
     List<Hits> searchQueries(List<Query> queries) throws IOException {
         if (workerCount == 0) {
+            BitSet allShards = new BitSet();
+            allShards.set(0, shards.size());
             return runTasks(queries.stream()
-                    .map(query -> SearchTask.create(shards, query, Double.POSITIVE_INFINITY))
+                    .map(query -> createTask(allShards, query, Double.POSITIVE_INFINITY, -1))
                     .toList());
         }
         List<SearchTask> tasks = new ArrayList<>();
@@ -89,14 +91,16 @@ final class BenchmarkIndex {
             List<SearchTask> tasks = new ArrayList<>();
             for (int index = 0; index < queries.size(); index++) {
                 Query query = queries.get(index);
-                tasks.add(createTask(selections.get(index), query, seedHits.get(index).getBound(query), worker));
+                tasks.add(createTask(
+                        selections.get(index), query, seedHits.get(index).getBound(query), worker));
             }
             replies.add(runTasks(tasks));
         }
         List<Hits> answers = new ArrayList<>();
         for (Query query : queries) {
             int index = answers.size();
-            answers.add(Hits.merge(query, replies.stream().map(reply -> reply.get(index)).toList()));
+            answers.add(Hits.merge(
+                    query, replies.stream().map(reply -> reply.get(index)).toList()));
         }
         return answers;
     }
@@ -104,12 +108,14 @@ final class BenchmarkIndex {
     /** @param worker the worker whose part of {@code selection} is searched, or -1 for all of it */
     private SearchTask createTask(BitSet selection, Query query, double bound, int worker) {
         List<Shard> selected = new ArrayList<>();
+        BitSet indexes = new BitSet();
         for (int shard = Math.max(0, worker); shard < shards.size(); shard += worker < 0 ? 1 : workerCount) {
             if (selection.get(shard)) {
                 selected.add(shards.get(shard));
+                indexes.set(shard);
             }
         }
-        return SearchTask.create(selected, query, bound);
+        return SearchTask.create(selected, query, bound).withRouter(router, indexes);
     }
 
     private List<Hits> runTasks(List<SearchTask> tasks) throws IOException {

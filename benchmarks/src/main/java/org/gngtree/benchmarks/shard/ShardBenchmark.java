@@ -1,38 +1,20 @@
 package org.gngtree.benchmarks.shard;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
-import org.gngtree.core.data.ByteSource;
-import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
-import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
-import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.local.LocalBuilder;
-import org.gngtree.core.local.LocalIndex;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.SearchCounts;
-import org.gngtree.core.search.SearchResult;
-import org.gngtree.core.search.SearchTask;
 import org.gngtree.core.search.ShardSearcher;
-import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.Shard;
-import org.gngtree.core.shard.ShardWriter;
-import org.gngtree.core.tree.Subtree;
-import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
 import org.gngtree.formats.VectorFiles;
@@ -117,7 +99,10 @@ public final class ShardBenchmark implements Callable<Integer> {
                 throw new IllegalStateException("the answers of workload " + name + " differ in batches");
             }
             // Counting from the end includes a distant probe.
-            queries.reversed().stream().limit(checkedQueryCount).map(FullScan::new).forEach(scans::add);
+            queries.reversed().stream()
+                    .limit(checkedQueryCount)
+                    .map(FullScan::new)
+                    .forEach(scans::add);
             answers.reversed().stream().limit(checkedQueryCount).forEach(checkedAnswers::add);
         }
         if (!scans.isEmpty()) {

@@ -45,7 +45,8 @@ enum Workload {
         for (int trial = 0; trial < MAX_BOX_TRIAL_COUNT; trial++) {
             double halfWidth = Math.cbrt(minHalfWidth * minHalfWidth * maxHalfWidth);
             Query cube = createCube(probe, (float) halfWidth);
-            Hits hits = index.searchQueries(List.of(cube.withPage(-1, MAX_BOX_HIT_COUNT + 1))).getFirst();
+            Hits hits = index.searchQueries(List.of(cube.withPage(-1, MAX_BOX_HIT_COUNT + 1)))
+                    .getFirst();
             if (hits.ids().length > MAX_BOX_HIT_COUNT) {
                 maxHalfWidth = halfWidth;
             } else if (hits.ids().length < MIN_BOX_HIT_COUNT) {

@@ -7,7 +7,7 @@ import org.gngtree.core.tree.Hyperbox;
  *
  * <p>A row's lower bound is the squared distance from the ball's centre to the row's cell. Lengths are scaled per leaf
  * so that the squared radius becomes at most 254. The first stage sums 8-bit table entries with saturation; the second
- * recomputes the bound of the survivors in float32. Scaled lengths are below 2^25, so nothing overflows, and the margins
+ * recomputes the bound of a survivor in float32. Scaled lengths are below 2^25, so nothing overflows, and the margins
  * cover rounding and underflow.
  */
 public final class BallFilter implements LeafFilter {
@@ -29,29 +29,38 @@ public final class BallFilter implements LeafFilter {
     private final float[] positions;
     private final float[] cellWidths;
     private final byte[] table;
+    private final int[] rowCodes;
+    private final float[] cellDistances = new float[2];
+    private double inverseSquaredScale;
 
     public BallFilter(float[] vector) {
         this.vector = vector;
         pairCount = LeafCodes.getBytesPerRow(vector.length);
         positions = new float[2 * pairCount + FilterKernels.ARRAY_PADDING];
         cellWidths = new float[positions.length];
+        rowCodes = new int[positions.length];
         table = new byte[2 * pairCount * LeafCodes.CELL_COUNT + FilterKernels.ARRAY_PADDING];
     }
 
     @Override
     public void filterLeaf(Region leaf, double limit, byte[] codes, int offset, int rowCount, long[] masks) {
-        float scaledLimit = prepareTable(leaf, limit);
-        for (int row = 0; row < rowCount; row += LeafCodes.BLOCK_ROW_COUNT) {
-            int block = row / LeafCodes.BLOCK_ROW_COUNT;
-            if (masks[block] != 0) {
-                int stride = Math.min(LeafCodes.BLOCK_ROW_COUNT, rowCount - row);
-                masks[block] = filterBlock(codes, offset + row * pairCount, stride, masks[block], scaledLimit);
-            }
-        }
+        double finiteLimit =
+                limit < Double.POSITIVE_INFINITY ? limit : Math.pow(leaf.computeEnclosingRadius(vector), 2);
+        FilterKernels.SELECTED.scanBlocks(
+                codes, offset, rowCount, pairCount, table, prepareTable(leaf, finiteLimit), masks);
     }
 
-    /** Returns the scaled limit. */
-    private float prepareTable(Region leaf, double limit) {
+    @Override
+    public CellDistance measureCell(byte[] codes, int offset, int stride) {
+        LeafCodes.unpackRow(codes, offset, stride, pairCount, rowCodes);
+        FilterKernels.SELECTED.measureCell(positions, cellWidths, rowCodes, vector.length, cellDistances);
+        return new CellDistance(
+                (cellDistances[0] * (1 - RELATIVE_MARGIN) - UNDERFLOW_MARGIN) * inverseSquaredScale,
+                cellDistances[1] * inverseSquaredScale);
+    }
+
+    /** Returns the largest sum of table entries that a hit can have. */
+    private int prepareTable(Region leaf, double limit) {
         double minLimit = Math.max(MIN_LIMIT, leaf.radius() * leaf.radius() * MIN_LIMIT_PER_SQUARED_RADIUS);
         double squaredScale = MAX_SCALED_LIMIT / Math.max(limit, minLimit);
         double scale = Math.sqrt(squaredScale);
@@ -59,30 +68,7 @@ public final class BallFilter implements LeafFilter {
         FilterKernels.SELECTED.scaleDifferences(vector, box.lower(), scale, positions);
         FilterKernels.SELECTED.scaleDifferences(box.upper(), box.lower(), scale / LeafCodes.CELL_COUNT, cellWidths);
         FilterKernels.SELECTED.fillDistanceTable(positions, cellWidths, 2 * pairCount, table);
-        return (float) (limit * squaredScale * (1 + RELATIVE_MARGIN) + UNDERFLOW_MARGIN);
-    }
-
-    private long filterBlock(byte[] codes, int offset, int rowCount, long rowMask, float scaledLimit) {
-        long survivors = rowMask
-                & FilterKernels.SELECTED.scanBlock(codes, offset, rowCount, pairCount, table, (int) scaledLimit);
-        for (long remaining = survivors; remaining != 0; remaining &= remaining - 1) {
-            if (computeCellDistance(codes, offset + Long.numberOfTrailingZeros(remaining), rowCount) > scaledLimit) {
-                survivors ^= Long.lowestOneBit(remaining);
-            }
-        }
-        return survivors;
-    }
-
-    private float computeCellDistance(byte[] codes, int offset, int stride) {
-        float sum = 0;
-        for (int pair = 0; pair < pairCount; pair++) {
-            int codePair = Byte.toUnsignedInt(codes[offset + pair * stride]);
-            float lowGap = ScalarFilterKernels.computeCellGap(
-                    positions[2 * pair], cellWidths[2 * pair], codePair & LeafCodes.CODE_MASK);
-            float highGap = ScalarFilterKernels.computeCellGap(
-                    positions[2 * pair + 1], cellWidths[2 * pair + 1], codePair >>> LeafCodes.CODE_BITS);
-            sum += lowGap * lowGap + highGap * highGap;
-        }
-        return sum;
+        inverseSquaredScale = 1 / squaredScale;
+        return (int) (limit * squaredScale * (1 + RELATIVE_MARGIN) + UNDERFLOW_MARGIN);
     }
 }

@@ -44,6 +44,11 @@ public final class BoxFilter implements LeafFilter {
         }
     }
 
+    @Override
+    public CellDistance measureCell(byte[] codes, int offset, int stride) {
+        return new CellDistance(0, 0);
+    }
+
     private void computeCodeRanges(Hyperbox box) {
         for (int axis = 0; axis < box.lower().length; axis++) {
             double scale = LeafCodes.computeScale(box, axis);

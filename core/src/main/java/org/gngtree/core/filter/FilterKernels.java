@@ -3,7 +3,7 @@ package org.gngtree.core.filter;
 import org.gngtree.core.kernel.Kernels;
 
 /**
- * The inner loops of code construction and filtering. The two estimates and the distances to projected boxes depend on the vector width in their last bits.
+ * The inner loops of code construction and filtering. The two estimates and the distances to cells and to projected boxes depend on the vector width in their last bits.
  * All other results are the same in every implementation.
  */
 interface FilterKernels {
@@ -54,10 +54,16 @@ interface FilterKernels {
     void fillDistanceTable(float[] positions, float[] cellWidths, int axisCount, byte[] table);
 
     /**
-     * Returns the mask of the rows of one code block whose table entries sum to at most {@code threshold}, which is below
+     * Clears in {@code masks} the rows of a leaf whose table entries sum to more than {@code threshold}, which is below
      * {@link #MAX_TABLE_ENTRY}. The arrays must be padded.
      */
-    long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold);
+    void scanBlocks(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold, long[] masks);
+
+    /**
+     * Stores the squared distances from the positions to the cell of {@code rowCodes} and to its centre in {@code
+     * distances}. The arrays must be padded with zeros.
+     */
+    void measureCell(float[] positions, float[] cellWidths, int[] rowCodes, int axisCount, float[] distances);
 
     /**
      * Returns the mask of the 64 bytes at {@code codes[offset]} whose two codes are each in the inclusive range between

@@ -45,6 +45,15 @@ public final class LeafCodes {
         return (codes[offset + (axis >> 1) * stride] >> ((axis & 1) * CODE_BITS)) & CODE_MASK;
     }
 
+    /** Copies the codes of a row, as {@link #getCode} returns them, to the first {@code 2 * pairCount} of {@code rowCodes}. */
+    public static void unpackRow(byte[] codes, int offset, int stride, int pairCount, int[] rowCodes) {
+        for (int pair = 0; pair < pairCount; pair++) {
+            int codePair = Byte.toUnsignedInt(codes[offset + pair * stride]);
+            rowCodes[2 * pair] = codePair & CODE_MASK;
+            rowCodes[2 * pair + 1] = codePair >>> CODE_BITS;
+        }
+    }
+
     /** Returns the mask of the first {@code rowCount} rows of a block, for 1 to 64 rows. */
     public static long getRowMask(int rowCount) {
         return -1L >>> (BLOCK_ROW_COUNT - rowCount);

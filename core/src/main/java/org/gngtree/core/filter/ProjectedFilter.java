@@ -83,18 +83,19 @@ public final class ProjectedFilter {
                     (bounds[offset + DIRECTION_COUNT + direction] - lower) * scale / LeafCodes.CELL_COUNT;
         }
         FilterKernels.SELECTED.fillDistanceTable(positions, cellWidths, DIRECTION_COUNT, table);
-        return scanBlocks(codes.getCodeOffset(leaf), codes.getRowCount(leaf), masks);
-    }
-
-    private boolean scanBlocks(int offset, int rowCount, long[] masks) {
-        int pairCount = ProjectedCodes.BYTES_PER_ROW;
+        int rowCount = codes.getRowCount(leaf);
+        LeafCodes.selectAllRows(rowCount, masks);
+        FilterKernels.SELECTED.scanBlocks(
+                codes.getCodes(),
+                codes.getCodeOffset(leaf),
+                rowCount,
+                ProjectedCodes.BYTES_PER_ROW,
+                table,
+                SCALED_LIMIT,
+                masks);
         long survivors = 0;
-        for (int row = 0; row < rowCount; row += LeafCodes.BLOCK_ROW_COUNT) {
-            int stride = Math.min(LeafCodes.BLOCK_ROW_COUNT, rowCount - row);
-            long mask = FilterKernels.SELECTED.scanBlock(
-                    codes.getCodes(), offset + row * pairCount, stride, pairCount, table, SCALED_LIMIT);
-            masks[row / LeafCodes.BLOCK_ROW_COUNT] = mask;
-            survivors |= mask;
+        for (int block = 0; block < LeafCodes.getBlockCount(rowCount); block++) {
+            survivors |= masks[block];
         }
         return survivors != 0;
     }

@@ -73,13 +73,43 @@ final class ScalarFilterKernels implements FilterKernels {
     }
 
     /** Returns the distance from {@code position}, relative to the start of cell 0, to the widened cell {@code code}. */
-    static float computeCellGap(float position, float cellWidth, int code) {
+    private static float computeCellGap(float position, float cellWidth, int code) {
         float gap = Math.abs(position - cellWidth * (code + 0.5f)) - cellWidth * CELL_HALF_WIDTH;
         return (gap + Math.abs(gap)) * 0.5f; // Equals max(gap, 0), without the cost of its NaN and signed zero rules.
     }
 
     @Override
-    public long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold) {
+    public void measureCell(float[] positions, float[] cellWidths, int[] rowCodes, int axisCount, float[] distances) {
+        float gapSum = 0;
+        float centreSum = 0;
+        for (int axis = 0; axis < axisCount; axis++) {
+            float gap = computeCellGap(positions[axis], cellWidths[axis], rowCodes[axis]);
+            float difference = positions[axis] - cellWidths[axis] * (rowCodes[axis] + 0.5f);
+            gapSum += gap * gap;
+            centreSum += difference * difference;
+        }
+        distances[0] = gapSum;
+        distances[1] = centreSum;
+    }
+
+    @Override
+    public void scanBlocks(
+            byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold, long[] masks) {
+        for (int row = 0; row < rowCount; row += LeafCodes.BLOCK_ROW_COUNT) {
+            int block = row / LeafCodes.BLOCK_ROW_COUNT;
+            if (masks[block] != 0) {
+                masks[block] &= scanBlock(
+                        codes,
+                        offset + row * pairCount,
+                        LeafCodes.getStride(row, rowCount),
+                        pairCount,
+                        table,
+                        threshold);
+            }
+        }
+    }
+
+    private static long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold) {
         long mask = 0;
         for (int row = 0; row < rowCount; row++) {
             int sum = 0;

@@ -150,12 +150,46 @@ final class SimdFilterKernels implements FilterKernels {
     }
 
     @Override
-    public long scanBlock(byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold) {
-        long mask = 0;
-        for (int row = 0; row < rowCount; row += BYTES.length()) {
-            mask |= scanLanes(codes, offset + row, rowCount, pairCount, table, threshold) << row;
+    public void measureCell(float[] positions, float[] cellWidths, int[] rowCodes, int axisCount, float[] distances) {
+        FloatVector gapSums = FloatVector.zero(FLOATS);
+        FloatVector centreSums = gapSums;
+        for (int axis = 0; axis < axisCount; axis += FLOATS.length()) {
+            FloatVector codes =
+                    (FloatVector) IntVector.fromArray(INTS, rowCodes, axis).convert(VectorOperators.I2F, 0);
+            FloatVector widths = FloatVector.fromArray(FLOATS, cellWidths, axis);
+            FloatVector differences =
+                    FloatVector.fromArray(FLOATS, positions, axis).sub(widths.mul(codes.add(0.5f)));
+            FloatVector gaps = differences
+                    .abs()
+                    .sub(widths.mul(CELL_HALF_WIDTH))
+                    .reinterpretAsInts()
+                    .max(0)
+                    .reinterpretAsFloats();
+            gapSums = gapSums.add(gaps.mul(gaps));
+            centreSums = centreSums.add(differences.mul(differences));
         }
-        return mask & LeafCodes.getRowMask(rowCount);
+        distances[0] = gapSums.reduceLanes(VectorOperators.ADD);
+        distances[1] = centreSums.reduceLanes(VectorOperators.ADD);
+    }
+
+    @Override
+    public void scanBlocks(
+            byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold, long[] masks) {
+        long laneMask = LeafCodes.getRowMask(BYTES.length());
+        for (int row = 0; row < rowCount; row += BYTES.length()) {
+            int block = row / LeafCodes.BLOCK_ROW_COUNT;
+            int lane = row % LeafCodes.BLOCK_ROW_COUNT;
+            if ((masks[block] >>> lane & laneMask) != 0) {
+                long matches = scanLanes(
+                        codes,
+                        offset + (row - lane) * pairCount + lane,
+                        LeafCodes.getStride(row, rowCount),
+                        pairCount,
+                        table,
+                        threshold);
+                masks[block] &= ~((matches ^ laneMask) << lane);
+            }
+        }
     }
 
     private static long scanLanes(byte[] codes, int offset, int stride, int pairCount, byte[] table, int threshold) {

@@ -11,12 +11,12 @@ import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchTask;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.shard.Manifest;
@@ -107,32 +107,36 @@ public final class LocalIndex implements Closeable {
     public Hits search(Query query, int threadCount) throws IOException {
         query.checkDimension(getDimension());
         if (threadCount <= 1 || shards.size() <= 1) {
-            return ShardSearcher.search(shards, query, Double.POSITIVE_INFINITY);
+            BitSet allShards = new BitSet();
+            allShards.set(0, shards.size());
+            return searchShards(allShards, query, Double.POSITIVE_INFINITY);
         }
         BitSet seedShards = router.selectSeedShards(query);
-        Hits seedHits = ShardSearcher.search(listShards(seedShards), query, Double.POSITIVE_INFINITY);
+        Hits seedHits = searchShards(seedShards, query, Double.POSITIVE_INFINITY);
         double bound = seedHits.getBound(query);
         BitSet remainingShards = router.selectShards(query, bound);
         remainingShards.andNot(seedShards);
-        List<Shard> remaining = listShards(remainingShards);
+        int[] remaining = remainingShards.stream().toArray();
         List<Hits> parts = new ArrayList<>(List.of(seedHits));
-        parts.addAll(searchInParallel(remaining, query, bound, Math.min(threadCount, remaining.size())));
+        parts.addAll(searchInParallel(remaining, query, bound, Math.min(threadCount, remaining.length)));
         return Hits.merge(query, parts);
     }
 
-    private List<Shard> listShards(BitSet indexes) {
-        return indexes.stream().mapToObj(shards::get).toList();
+    private Hits searchShards(BitSet indexes, Query query, double bound) throws IOException {
+        List<Shard> selectedShards = indexes.stream().mapToObj(shards::get).toList();
+        return ShardSearcher.runTask(
+                SearchTask.create(selectedShards, query, bound).withRouter(router, indexes));
     }
 
-    private static List<Hits> searchInParallel(List<Shard> selectedShards, Query query, double bound, int taskCount)
+    private List<Hits> searchInParallel(int[] shardIndexes, Query query, double bound, int taskCount)
             throws IOException {
         List<Future<Hits>> tasks = new ArrayList<>();
         for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
-            List<Shard> group = IntStream.iterate(
-                            taskIndex, index -> index < selectedShards.size(), index -> index + taskCount)
-                    .mapToObj(selectedShards::get)
-                    .toList();
-            FutureTask<Hits> task = new FutureTask<>(() -> ShardSearcher.search(group, query, bound));
+            BitSet group = new BitSet();
+            for (int index = taskIndex; index < shardIndexes.length; index += taskCount) {
+                group.set(shardIndexes[index]);
+            }
+            FutureTask<Hits> task = new FutureTask<>(() -> searchShards(group, query, bound));
             Thread.startVirtualThread(task);
             tasks.add(task);
         }

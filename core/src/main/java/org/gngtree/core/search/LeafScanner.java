@@ -4,109 +4,107 @@ import java.io.IOException;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.io.RecordReader;
-import org.gngtree.core.shard.LeafRows;
 import org.gngtree.core.shard.RepeatedRow;
 import org.gngtree.core.shard.ShardNode;
 import org.gngtree.core.shard.StoredSubtree;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers the rows of leaves to one query's collector: filters by code, then reads the candidates with few, coalesced reads
- * and measures them. Not thread-safe.
+ * Filters the rows of leaves by their codes for one query. With a {@link LimitPredictor} it reads the candidates last, when
+ * the limit is tightest; without one it reads them after each leaf. Not thread-safe.
  */
 final class LeafScanner {
-    /** Candidates this close share a read. See journal/query-speed.md for other gaps. */
-    private static final int MAX_GAP_BYTES = 16 * 1024;
+    /** Bounds the candidates held where codes cannot separate rows, as among duplicates. Each hit adds to the bound. */
+    private static final int MAX_CANDIDATE_COUNT = 8192;
+
+    private static final int MAX_CANDIDATES_PER_HIT = 32;
 
     private final QueryShape shape;
     private final HitCollector collector;
-    private final SearchCounts counts;
+    private final @Nullable LimitPredictor predictor;
     private final LeafFilter filter;
-    private final RecordReader reader;
-    private final float[] rowValues;
+    private final CandidateReader candidates;
+    private final int dimension;
+    private final int maxCandidateCount;
     private long[] masks = {};
-    private int[] candidates = {};
-    private StoredSubtree.@Nullable CodeSlice codeSlice;
 
-    LeafScanner(QueryShape shape, HitCollector collector, SearchCounts counts, RecordReader reader, int dimension) {
-        this.shape = shape;
+    LeafScanner(
+            Query query,
+            HitCollector collector,
+            @Nullable LimitPredictor predictor,
+            SearchCounts counts,
+            RecordReader reader) {
         this.collector = collector;
-        this.counts = counts;
-        this.reader = reader;
-        this.filter = shape.createFilter();
-        this.rowValues = new float[dimension];
+        this.predictor = predictor;
+        shape = QueryShape.of(query);
+        dimension = query.getDimension();
+        filter = shape.createFilter();
+        candidates = new CandidateReader(shape, collector, counts, reader, dimension);
+        maxCandidateCount =
+                predictor == null ? 0 : MAX_CANDIDATE_COUNT + MAX_CANDIDATES_PER_HIT * query.getMaxHitCount();
+    }
+
+    /** Returns the squared distance above which rows are skipped. It never increases. */
+    double getLimit() {
+        double limit = collector.getDistanceLimit();
+        return (predictor != null && predictor.getLimit() < limit) ? predictor.getLimit() : limit;
+    }
+
+    /** Returns false if a node whose rows are at least {@code lowerBound} away is skipped. */
+    boolean acceptsNode(ShardNode node, double lowerBound) {
+        return lowerBound <= getLimit() && collector.canAccept(node.minId(), node.maxId(), lowerBound);
     }
 
     /** Returns the array in which the caller selects the rows of the next leaf, with one mask per code block. */
     long[] getMasks(int rowCount) {
-        if (rowCount > candidates.length) {
+        if (LeafCodes.getBlockCount(rowCount) > masks.length) {
             masks = new long[2 * LeafCodes.getBlockCount(rowCount)];
-            candidates = new int[masks.length * LeafCodes.BLOCK_ROW_COUNT];
         }
         return masks;
     }
 
-    /** Scans the selected rows of a leaf whose {@code lowerBound} the collector accepts. Returns whether it read any. */
+    /** Scans the selected rows of an accepted leaf. Returns whether it read any candidates. */
     boolean scanLeaf(StoredSubtree subtree, ShardNode leaf, double lowerBound) throws IOException {
         excludeRepeatedRow(leaf);
-        double limit = collector.getDistanceLimit();
-        StoredSubtree.CodeSlice slice = subtree.loadCodes(leaf, codeSlice);
-        codeSlice = slice;
-        if (limit < Double.POSITIVE_INFINITY) {
-            filter.filterLeaf(leaf.region(), limit, slice.codes(), slice.offset(), leaf.rowCount(), masks);
-        }
-        int candidateCount = 0;
+        StoredSubtree.CodeSlice slice = candidates.loadCodes(subtree, leaf);
+        filter.filterLeaf(leaf.region(), getLimit(), slice.codes(), slice.offset(), leaf.rowCount(), masks);
         for (int block = 0; block < LeafCodes.getBlockCount(leaf.rowCount()); block++) {
-            int firstRow = leaf.firstRow() + block * LeafCodes.BLOCK_ROW_COUNT;
             for (long mask = masks[block]; mask != 0; mask &= mask - 1) {
-                candidates[candidateCount++] = firstRow + Long.numberOfTrailingZeros(mask);
+                measureRow(
+                        leaf, slice, block * LeafCodes.BLOCK_ROW_COUNT + Long.numberOfTrailingZeros(mask), lowerBound);
             }
         }
-        if (candidateCount > 0) {
-            offerCandidates(subtree.openRows(leaf, slice), leaf, lowerBound, candidateCount);
+        candidates.finishLeaf(subtree, leaf);
+        boolean shouldRead = candidates.getCandidateCount() > maxCandidateCount;
+        if (shouldRead) {
+            readCandidates();
         }
-        return candidateCount > 0;
+        return shouldRead;
+    }
+
+    void readCandidates() throws IOException {
+        candidates.readCandidates(getLimit());
+    }
+
+    private void measureRow(ShardNode leaf, StoredSubtree.CodeSlice slice, int row, double leafLowerBound) {
+        LeafFilter.CellDistance cell = filter.measureCell(
+                slice.codes(),
+                slice.offset() + LeafCodes.locateRow(row, dimension),
+                LeafCodes.getStride(row, leaf.rowCount()));
+        if (cell.lowerBound() <= getLimit()) {
+            candidates.addCandidate(leaf.firstRow() + row, Math.max(leafLowerBound, cell.lowerBound()));
+            if (predictor != null) {
+                predictor.addCandidate(cell);
+            }
+        }
     }
 
     private void excludeRepeatedRow(ShardNode leaf) {
         RepeatedRow repeatedRow = leaf.repeatedRow();
-        if (repeatedRow != null
-                && !collector.canAccept(leaf.minId(), leaf.maxId(), shape.measureRow(repeatedRow.values(), 0))) {
+        if (repeatedRow != null && !acceptsNode(leaf, shape.measureRow(repeatedRow.values(), 0))) {
             for (int block = 0; block < repeatedRow.masks().length; block++) {
                 masks[block] &= ~repeatedRow.masks()[block];
             }
         }
-    }
-
-    private void offerCandidates(LeafRows rows, ShardNode leaf, double lowerBound, int candidateCount)
-            throws IOException {
-        int loadedEnd = 0;
-        for (int index = 0; index < candidateCount; index++) {
-            int row = candidates[index];
-            if (row >= loadedEnd) {
-                loadedEnd = findReadEnd(rows, index, candidateCount);
-                rows.loadRows(reader, row, loadedEnd);
-                counts.countRead(loadedEnd - row);
-            }
-            long id = rows.decodeRow(reader, row, rowValues);
-            counts.countComparison();
-            collector.offerHit(id, shape.measureRow(rowValues, 0));
-            // Ids ascend within a leaf, so all later rows have ids above this one.
-            if (!collector.canAccept(id + 1, leaf.maxId(), lowerBound)) {
-                return;
-            }
-        }
-    }
-
-    private int findReadEnd(LeafRows rows, int firstIndex, int candidateCount) {
-        int maxGapRowCount = MAX_GAP_BYTES / rows.getRowSize();
-        int maxEndRow = candidates[firstIndex] + rows.getMaxLoadCount();
-        int endRow = candidates[firstIndex] + 1;
-        for (int index = firstIndex + 1;
-                index < candidateCount && candidates[index] - endRow <= maxGapRowCount && candidates[index] < maxEndRow;
-                index++) {
-            endRow = candidates[index] + 1;
-        }
-        return endRow;
     }
 }

@@ -2,6 +2,7 @@ package org.gngtree.core.search;
 
 import org.gngtree.core.filter.BallFilter;
 import org.gngtree.core.filter.BoxFilter;
+import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.filter.ReferenceDistance;
 import org.gngtree.core.filter.Region;
@@ -16,7 +17,7 @@ sealed interface QueryShape {
         return switch (query) {
             case Query.Knn knn -> new Ball(knn.vector());
             case Query.Radius radius -> new Ball(radius.vector());
-            case Query.Box box -> new Box(new Hyperbox(box.lower(), box.upper()));
+            case Query.Box box -> Box.create(new Hyperbox(box.lower(), box.upper()));
         };
     }
 
@@ -24,6 +25,15 @@ sealed interface QueryShape {
     double measureRow(float[] values, int offset);
 
     RegionDistance measureRegion(Region region);
+
+    /** Returns the origin of the half-spaces that {@link #measureHalfspace} takes. */
+    float[] getCentre();
+
+    /** Returns at least the squared distance from the centre to every row whose distance is at most {@code limit}. */
+    double getSquaredExtent(double limit);
+
+    /** Returns at most the distance of every row in {@code halfspace}. */
+    double measureHalfspace(Halfspace halfspace);
 
     /** See {@link Region#tightenLowerBound}. */
     double tightenLowerBound(Region region, double lowerBound, double limit);
@@ -40,6 +50,21 @@ sealed interface QueryShape {
 
     /** The shape of kNN and radius queries. */
     record Ball(float[] vector) implements QueryShape {
+        @Override
+        public float[] getCentre() {
+            return vector;
+        }
+
+        @Override
+        public double getSquaredExtent(double limit) {
+            return limit;
+        }
+
+        @Override
+        public double measureHalfspace(Halfspace halfspace) {
+            return halfspace.computeLowerBound();
+        }
+
         @Override
         public double measureRow(float[] values, int offset) {
             return ReferenceDistance.computeSquaredDistance(vector, values, offset);
@@ -63,7 +88,39 @@ sealed interface QueryShape {
     }
 
     /** The shape of box queries. */
-    record Box(Hyperbox box) implements QueryShape {
+    record Box(Hyperbox box, float[] centre, double[] halfWidths, double halfDiagonal) implements QueryShape {
+        /** Covers the float64 rounding of the half-widths and of their sum. */
+        private static final double ROUND_UP = 1 + 0x1p-36;
+
+        static Box create(Hyperbox box) {
+            float[] centre = new float[box.lower().length];
+            double[] halfWidths = new double[centre.length];
+            double sum = 0;
+            for (int axis = 0; axis < centre.length; axis++) {
+                double lower = box.lower()[axis];
+                double upper = box.upper()[axis];
+                centre[axis] = (float) ((lower + upper) / 2);
+                halfWidths[axis] = Math.max(upper - centre[axis], centre[axis] - lower) * ROUND_UP;
+                sum += halfWidths[axis] * halfWidths[axis];
+            }
+            return new Box(box, centre, halfWidths, Math.sqrt(sum));
+        }
+
+        @Override
+        public float[] getCentre() {
+            return centre;
+        }
+
+        @Override
+        public double getSquaredExtent(double limit) {
+            return halfDiagonal * halfDiagonal;
+        }
+
+        @Override
+        public double measureHalfspace(Halfspace halfspace) {
+            return halfspace.intersectsBox(halfWidths, halfDiagonal) ? 0 : Double.POSITIVE_INFINITY;
+        }
+
         @Override
         public double measureRow(float[] values, int offset) {
             for (int axis = 0; axis < box.lower().length; axis++) {

@@ -21,9 +21,12 @@ public final class ShardSearcher {
      * @throws CorruptDataException if bytes that the answer depends on are damaged
      */
     public static Hits search(List<Shard> shards, Query query, double bound) throws IOException {
-        return Objects.requireNonNull(runTasks(List.of(SearchTask.create(shards, query, bound)))
-                .getFirst()
-                .hits());
+        return runTask(SearchTask.create(shards, query, bound));
+    }
+
+    /** Returns the answer of a task that is never cancelled. */
+    public static Hits runTask(SearchTask task) throws IOException {
+        return Objects.requireNonNull(runTasks(List.of(task)).getFirst().hits());
     }
 
     /**
@@ -32,25 +35,38 @@ public final class ShardSearcher {
      * @throws CorruptDataException if bytes that an answer depends on are damaged
      */
     public static List<SearchResult> runTasks(List<SearchTask> tasks) throws IOException {
-        RecordReader reader = new RecordReader();
+        return runTasks(tasks, true, new RecordReader());
+    }
+
+    /** Repeats a task without a prediction if its predicted limit was too low. */
+    private static List<SearchResult> runTasks(List<SearchTask> tasks, boolean predictsLimit, RecordReader reader)
+            throws IOException {
         List<TaskSearcher> searchers = new ArrayList<>();
-        Map<StoredSubtree, List<TaskSearcher>> visitors = new LinkedHashMap<>();
+        Map<StoredSubtree, List<PendingVisit>> visitsBySubtree = new LinkedHashMap<>();
         for (SearchTask task : tasks) {
-            TaskSearcher searcher = new TaskSearcher(task, reader);
+            TaskSearcher searcher = new TaskSearcher(task, predictsLimit, reader);
             searchers.add(searcher);
-            searcher.searchSeedSubtrees();
-            for (StoredSubtree subtree : searcher.rankOtherSubtrees()) {
-                visitors.computeIfAbsent(subtree, _ -> new ArrayList<>()).add(searcher);
+            for (SubtreeQueue.Entry entry : searcher.searchSeedSubtrees()) {
+                visitsBySubtree
+                        .computeIfAbsent(entry.subtree(), _ -> new ArrayList<>())
+                        .add(new PendingVisit(searcher, entry));
             }
         }
-        for (Map.Entry<StoredSubtree, List<TaskSearcher>> entry : visitors.entrySet()) {
-            for (TaskSearcher searcher : entry.getValue()) {
-                searcher.searchSubtree(entry.getKey(), false);
+        for (List<PendingVisit> visits : visitsBySubtree.values()) {
+            for (PendingVisit pending : visits) {
+                pending.searcher.searchSubtree(pending.entry, false);
             }
         }
         List<SearchResult> results = new ArrayList<>();
         for (TaskSearcher searcher : searchers) {
-            results.add(searcher.getResult());
+            SearchResult result = searcher.finishSearch();
+            if (!searcher.isComplete()) {
+                SearchCounts firstCounts = result.counts();
+                result = runTasks(List.of(searcher.createBoundedTask()), false, reader)
+                        .getFirst();
+                result.counts().addCounts(firstCounts);
+            }
+            results.add(result);
         }
         return results;
     }
@@ -62,4 +78,6 @@ public final class ShardSearcher {
     public static void warmUp() {
         SearchWarmUp.runOnce();
     }
+
+    private record PendingVisit(TaskSearcher searcher, SubtreeQueue.Entry entry) {}
 }

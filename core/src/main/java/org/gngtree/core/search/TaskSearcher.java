@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.filter.ProjectedFilter;
@@ -19,15 +17,13 @@ import org.gngtree.core.shard.StoredSubtree;
  * The state of one {@link SearchTask}. A kNN or radius query selects a subtree's leaves by its projected codes, if it has
  * them; otherwise the search descends the subtree's nodes, pruned by hyperbox, ball and id range. Not thread-safe.
  *
- * <p>For kNN, subtrees and the leaves of the seed subtrees are visited by centre distance: lower bounds are mostly near
- * zero, and finding near rows early tightens the limit that decides which rows are read. All other leaves are visited in
- * storage order, which the processor prefetches. Range queries visit subtrees with small ids first, for their page limit.
+ * <p>For kNN, subtrees are visited nearest first, and so are the leaves of the seed subtrees: finding near rows early
+ * tightens the limit. All other leaves are visited in storage order, which the processor prefetches. Range queries visit subtrees with small ids first, for their page limit.
  */
 final class TaskSearcher {
     private static final int SEED_SUBTREE_COUNT = 2;
 
     private final SearchTask task;
-    private final List<StoredSubtree> seeds = new ArrayList<>();
     private final QueryShape shape;
     private final boolean isKnn;
     private final HitCollector collector;
@@ -35,7 +31,8 @@ final class TaskSearcher {
     private final LeafScanner scanner;
     private boolean isCancelled;
 
-    TaskSearcher(SearchTask task, RecordReader reader) {
+    /** @param predictsLimit whether a kNN query uses a {@link LimitPredictor}, so that it may not be {@link #isComplete} */
+    TaskSearcher(SearchTask task, boolean predictsLimit, RecordReader reader) {
         for (Shard shard : task.shards()) {
             task.query().checkDimension(shard.getDimension());
         }
@@ -43,77 +40,77 @@ final class TaskSearcher {
         shape = QueryShape.of(task.query());
         isKnn = task.query() instanceof Query.Knn;
         collector = new HitCollector(task.query(), task.bound());
-        scanner = new LeafScanner(shape, collector, counts, reader, task.query().getDimension());
+        LimitPredictor predictor =
+                (isKnn && predictsLimit) ? new LimitPredictor(task.query().getMaxHitCount()) : null;
+        scanner = new LeafScanner(task.query(), collector, predictor, counts, reader);
     }
 
-    /** Gives a kNN query without a bound its first one, from the subtrees with the nearest centres. */
-    void searchSeedSubtrees() throws IOException {
-        if (!(task.query() instanceof Query.Knn knn) || task.bound() < Double.POSITIVE_INFINITY) {
+    /**
+     * Searches the seed subtrees, which give a kNN query without a bound its first limit. Returns the other subtrees that
+     * can still hold a hit, most promising first.
+     */
+    List<SubtreeQueue.Entry> searchSeedSubtrees() throws IOException {
+        SubtreeQueue queue = SubtreeQueue.open(task);
+        int seedCount = (isKnn && task.bound() == Double.POSITIVE_INFINITY) ? SEED_SUBTREE_COUNT : 0;
+        List<SubtreeQueue.Entry> remaining = new ArrayList<>();
+        for (SubtreeQueue.Entry entry = queue.findNextSubtree(scanner.getLimit());
+                entry != null;
+                entry = queue.findNextSubtree(scanner.getLimit())) {
+            if (seedCount-- > 0 || (scanner.getLimit() == Double.POSITIVE_INFINITY && isKnn)) {
+                searchSubtree(entry, true);
+            } else if (entry.lowerBound() <= scanner.getLimit()) {
+                remaining.add(entry);
+            }
+        }
+        if (!isKnn) {
+            remaining.sort(SubtreeQueue.Entry.BY_MIN_ID);
+        }
+        return remaining;
+    }
+
+    void searchSubtree(SubtreeQueue.Entry entry, boolean nearestFirst) throws IOException {
+        if (entry.lowerBound() > scanner.getLimit()) {
             return;
         }
-        Queue<Visit> nearest = new PriorityQueue<>(Comparator.reverseOrder());
-        for (Shard shard : task.shards()) {
-            for (StoredSubtree subtree : shard.getSubtrees()) {
-                ShardNode root = subtree.getRoot();
-                double distance = root.region().estimateCentreDistance(knn.vector());
-                if (nearest.size() < SEED_SUBTREE_COUNT || distance < nearest.element().priority) {
-                    nearest.add(new Visit(distance, root.minId(), 0, subtree, root));
-                }
-                if (nearest.size() > SEED_SUBTREE_COUNT) {
-                    nearest.remove();
-                }
-            }
-        }
-        while (!nearest.isEmpty()) {
-            seeds.addFirst(nearest.remove().subtree);
-        }
-        for (StoredSubtree seed : seeds) {
-            searchSubtree(seed, true);
-        }
-    }
-
-    /** Returns the subtrees other than the seeds that can still hold a hit, most promising first. */
-    List<StoredSubtree> rankOtherSubtrees() {
-        Queue<Visit> visits = new PriorityQueue<>();
-        for (Shard shard : task.shards()) {
-            for (StoredSubtree subtree : shard.getSubtrees()) {
-                if (!seeds.contains(subtree)) {
-                    enqueueNode(subtree, subtree.getRoot(), isKnn, visits);
-                }
-            }
-        }
-        List<StoredSubtree> subtrees = new ArrayList<>();
-        while (!visits.isEmpty()) {
-            subtrees.add(visits.remove().subtree);
-        }
-        return subtrees;
-    }
-
-    void searchSubtree(StoredSubtree subtree, boolean isSeed) throws IOException {
-        ShardNode root = subtree.getRoot();
-        QueryShape.RegionDistance distance = shape.measureRegion(root.region());
-        if (!collector.canAccept(root.minId(), root.maxId(), distance.lowerBound()) || updateCancellation()) {
+        StoredSubtree subtree = entry.subtree();
+        Visit root = new Visit(
+                subtree.getRoot(), shape.measureRegion(subtree.getRoot().region()));
+        if (!scanner.acceptsNode(root.node, root.distance.lowerBound()) || updateCancellation()) {
             return;
         }
         ProjectedCodes codes = subtree.getProjectedCodes();
         ProjectedFilter filter = (codes != null && shape instanceof QueryShape.Ball ball)
-                ? ProjectedFilter.create(codes, ball.vector(), distance.centreDistance())
+                ? ProjectedFilter.create(codes, ball.vector(), root.distance.centreDistance())
                 : null;
         if (codes != null && filter != null) {
-            searchProjectedLeaves(subtree, codes, filter, isSeed);
+            searchProjectedLeaves(subtree, codes, filter, nearestFirst);
         } else {
-            searchNodes(subtree, isSeed);
+            searchNode(subtree, root, nearestFirst);
         }
     }
 
-    SearchResult getResult() {
+    /** Reads the remaining candidates, after all subtrees have been searched. */
+    SearchResult finishSearch() throws IOException {
+        if (!isCancelled) {
+            scanner.readCandidates();
+        }
         return new SearchResult(isCancelled ? null : collector.toHits(), counts);
+    }
+
+    /** Returns false if a predicted limit was below the distance of the k-th hit, so that nearer rows may be missing. */
+    boolean isComplete() {
+        return isCancelled || scanner.getLimit() == collector.getDistanceLimit();
+    }
+
+    /** Returns the task with the bound that the rows read so far prove. */
+    SearchTask createBoundedTask() {
+        return task.withBound(collector.getDistanceLimit());
     }
 
     private void searchProjectedLeaves(
             StoredSubtree subtree, ProjectedCodes codes, ProjectedFilter filter, boolean nearestFirst)
             throws IOException {
-        filter.setLimit(collector.getDistanceLimit());
+        filter.setLimit(scanner.getLimit());
         for (long key : rankLeaves(codes.getLeafCount(), filter, nearestFirst)) {
             int leafIndex = (int) key;
             if (!filter.acceptsLeaf(leafIndex)) {
@@ -125,12 +122,12 @@ final class TaskSearcher {
                 ShardNode leaf = subtree.getLeaves().get(leafIndex);
                 double lowerBound = tightenLowerBound(
                         leaf, shape.measureRegion(leaf.region()).lowerBound());
-                if (collector.canAccept(leaf.minId(), leaf.maxId(), lowerBound)
+                if (scanner.acceptsNode(leaf, lowerBound)
                         && scanner.scanLeaf(subtree, leaf, lowerBound)
                         && updateCancellation()) {
                     return;
                 }
-                filter.setLimit(collector.getDistanceLimit());
+                filter.setLimit(scanner.getLimit());
             }
         }
     }
@@ -149,33 +146,29 @@ final class TaskSearcher {
         return Arrays.copyOf(keys, keyCount);
     }
 
-    private void searchNodes(StoredSubtree subtree, boolean nearestFirst) throws IOException {
-        Queue<Visit> visits = new PriorityQueue<>();
-        enqueueNode(subtree, subtree.getRoot(), nearestFirst, visits);
-        for (Visit visit = visits.poll(); visit != null; visit = visits.poll()) {
-            ShardNode node = visit.node;
-            double lowerBound = tightenLowerBound(node, visit.lowerBound);
-            if (!collector.canAccept(node.minId(), node.maxId(), lowerBound)) {
-                continue;
-            }
-            for (ShardNode child : node.children()) {
-                enqueueNode(subtree, child, nearestFirst, visits);
-            }
-            if (node.isLeaf()) {
-                counts.countLeaf(node.rowCount());
-                LeafCodes.selectAllRows(node.rowCount(), scanner.getMasks(node.rowCount()));
-                if (scanner.scanLeaf(subtree, node, lowerBound) && updateCancellation()) {
-                    return;
-                }
-            }
+    private void searchNode(StoredSubtree subtree, Visit visit, boolean nearestFirst) throws IOException {
+        ShardNode node = visit.node;
+        double lowerBound = tightenLowerBound(node, visit.distance.lowerBound());
+        if (isCancelled || !scanner.acceptsNode(node, lowerBound)) {
+            return;
         }
-    }
-
-    private void enqueueNode(StoredSubtree subtree, ShardNode node, boolean nearestFirst, Queue<Visit> visits) {
-        QueryShape.RegionDistance distance = shape.measureRegion(node.region());
-        if (collector.canAccept(node.minId(), node.maxId(), distance.lowerBound())) {
-            double priority = nearestFirst ? distance.centreDistance() : node.firstRow();
-            visits.add(new Visit(priority, node.minId(), distance.lowerBound(), subtree, node));
+        if (node.isLeaf()) {
+            counts.countLeaf(node.rowCount());
+            LeafCodes.selectAllRows(node.rowCount(), scanner.getMasks(node.rowCount()));
+            if (scanner.scanLeaf(subtree, node, lowerBound)) {
+                updateCancellation();
+            }
+            return;
+        }
+        List<Visit> visits = new ArrayList<>(node.children().size());
+        for (ShardNode child : node.children()) {
+            visits.add(new Visit(child, shape.measureRegion(child.region())));
+        }
+        if (nearestFirst) {
+            visits.sort(Comparator.comparingDouble(childVisit -> childVisit.distance.centreDistance()));
+        }
+        for (Visit childVisit : visits) {
+            searchNode(subtree, childVisit, nearestFirst);
         }
     }
 
@@ -190,11 +183,5 @@ final class TaskSearcher {
         return isCancelled;
     }
 
-    private record Visit(double priority, long minId, double lowerBound, StoredSubtree subtree, ShardNode node)
-            implements Comparable<Visit> {
-        @Override
-        public int compareTo(Visit other) {
-            return priority == other.priority ? Long.compare(minId, other.minId) : priority < other.priority ? -1 : 1;
-        }
-    }
+    private record Visit(ShardNode node, QueryShape.RegionDistance distance) {}
 }

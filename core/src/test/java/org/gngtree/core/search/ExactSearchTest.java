@@ -64,13 +64,16 @@ class ExactSearchTest {
         List<Shard> residentShards = index.openShards(true);
         List<Shard> nonResidentShards = index.openShards(false);
         ShardRouter router = new ShardRouter(index.manifest());
+        BitSet allShards = new BitSet();
+        allShards.set(0, residentShards.size());
         QueryGenerator generator = new QueryGenerator(random, kind, rows);
         List<SearchTask> batch = new ArrayList<>();
         List<Hits> expectedHits = new ArrayList<>();
         for (int trial = 0; trial < QUERY_COUNT; trial++) {
             Query query = generator.generateQuery();
             Query decoded = Query.fromBytes(query.toBytes());
-            batch.add(SearchTask.create(residentShards, decoded, Double.POSITIVE_INFINITY));
+            batch.add(SearchTask.create(residentShards, decoded, Double.POSITIVE_INFINITY)
+                    .withRouter(router, allShards));
             expectedHits.add(IndependentScan.scanRows(rows, query));
             FullScan scan = new FullScan(decoded);
             scan.addRows(rows);
@@ -98,7 +101,10 @@ class ExactSearchTest {
         for (int shard : order) {
             double bound = hits.getBound(query);
             if (router.selectShards(query, bound).get(shard)) {
-                Hits part = ShardSearcher.search(List.of(shards.get(shard)), query, bound);
+                BitSet selection = new BitSet();
+                selection.set(shard);
+                Hits part = ShardSearcher.runTask(SearchTask.create(List.of(shards.get(shard)), query, bound)
+                        .withRouter(router, selection));
                 hits = Hits.merge(query, List.of(hits, Hits.fromBytes(part.toBytes())));
             }
         }

@@ -98,7 +98,8 @@ class FilterSoundnessTest {
         return projectionCount;
     }
 
-    private static RowBlock generateRows(
+    /** Returns rows of {@code kind} that are scaled by a random power of two and shifted by a random offset. */
+    static RowBlock generateRows(
             SplittableRandom random, InputKind kind, int rowCount, int dimension, int maxExponent) {
         float[] values = kind.generateValues(random, rowCount, dimension);
         int exponent = random.nextBoolean() ? 0 : random.nextInt(-maxExponent, Math.min(maxExponent, 128));
@@ -136,6 +137,12 @@ class FilterSoundnessTest {
             long[] masks = {1L << row};
             filter.filterLeaf(region, distance, codes, 0, rows.getRowCount(), masks);
             assertThat(masks[0]).as("mask at limit %s", distance).isEqualTo(1L << row);
+            assertThat(filter.measureCell(codes, row, rows.getRowCount()).lowerBound())
+                    .isLessThanOrEqualTo(distance);
+            filter.filterLeaf(region, Double.POSITIVE_INFINITY, codes, 0, rows.getRowCount(), masks);
+            assertThat(masks[0]).as("mask without a limit").isEqualTo(1L << row);
+            assertThat(filter.measureCell(codes, row, rows.getRowCount()).lowerBound())
+                    .isLessThanOrEqualTo(distance);
         }
     }
 

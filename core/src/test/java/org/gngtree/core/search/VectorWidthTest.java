@@ -73,6 +73,7 @@ class VectorWidthTest {
         for (InputKind kind : InputKind.values()) {
             FilterSoundnessTest.checkFilters(random, kind, 100);
             FilterSoundnessTest.checkProjectedFilters(random, kind, 6);
+            RouterSoundnessTest.checkPlanes(random, kind, 200);
             for (int dimension : new int[] {3, 21, 64}) {
                 TestIndex index = ExactSearchTest.checkAnswers(random, kind, 700, dimension);
                 index.files().forEach(digest::update);

@@ -1,0 +1,82 @@
+package org.gngtree.core.search;
+
+import java.util.BitSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.gngtree.core.filter.Halfspace;
+import org.gngtree.core.filter.SplitPlanes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Descends the upper tree best first, and yields the subtrees that the splitting hyperplanes and the regions of their
+ * ancestors do not exclude. Its cost grows with the subtrees near the query and not with the manifest. Not thread-safe.
+ */
+final class RouteCursor {
+    private final QueryShape shape;
+    private final BitSet shards;
+    private final Queue<Entry> entries = new PriorityQueue<>();
+
+    /** @param shards the shards whose subtrees are yielded; the caller may clear bits between calls */
+    RouteCursor(@Nullable RouteNode root, QueryShape shape, BitSet shards) {
+        this.shape = shape;
+        this.shards = shards;
+        if (root != null) {
+            entries.add(new Entry(0, root, Halfspace.createUnbounded(shape.getCentre().length), null));
+        }
+    }
+
+    /** Returns the next subtree that can hold a row within {@code limit}, which must not increase, or null. */
+    @Nullable
+    Match findNextSubtree(double limit) {
+        for (Entry entry = entries.poll(); entry != null && entry.lowerBound <= limit; entry = entries.poll()) {
+            RouteNode node = entry.node;
+            if (!coversShard(node)) {
+                continue;
+            }
+            Halfspace halfspace = entry.siblings == null
+                    ? entry.parentHalfspace
+                    : entry.siblings.computeHalfspace(node.childIndex(), shape.getSquaredExtent(limit));
+            double lowerBound = Math.max(entry.lowerBound, shape.measureHalfspace(halfspace));
+            if (lowerBound > limit) {
+                continue;
+            }
+            if (node.children().isEmpty()) {
+                return new Match(node, lowerBound);
+            }
+            if (shape.measureRegion(node.region()).lowerBound() <= limit) {
+                enqueueChildren(node, halfspace, lowerBound, limit);
+            }
+        }
+        return null;
+    }
+
+    private void enqueueChildren(RouteNode node, Halfspace halfspace, double lowerBound, double limit) {
+        SplitPlanes planes = node.planes();
+        SplitPlanes.ChildBounds bounds = planes == null ? null : planes.new ChildBounds(shape.getCentre(), halfspace);
+        for (RouteNode child : node.children()) {
+            double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex());
+            if (planeBound <= shape.getSquaredExtent(limit)) {
+                double childBound = shape instanceof QueryShape.Ball ? Math.max(lowerBound, planeBound) : lowerBound;
+                entries.add(new Entry(childBound, child, halfspace, bounds));
+            }
+        }
+    }
+
+    private boolean coversShard(RouteNode node) {
+        int shard = shards.nextSetBit(node.firstShard());
+        return shard >= 0 && shard <= node.lastShard();
+    }
+
+    /** A subtree, and a lower bound of the distance of its rows. */
+    record Match(RouteNode node, double lowerBound) {}
+
+    /** @param siblings null for the root and below a split by id */
+    private record Entry(
+            double lowerBound, RouteNode node, Halfspace parentHalfspace, SplitPlanes.@Nullable ChildBounds siblings)
+            implements Comparable<Entry> {
+        @Override
+        public int compareTo(Entry other) {
+            return Double.compare(lowerBound, other.lowerBound);
+        }
+    }
+}

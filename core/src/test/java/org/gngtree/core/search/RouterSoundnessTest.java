@@ -1,0 +1,132 @@
+package org.gngtree.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.filter.Halfspace;
+import org.gngtree.core.filter.ReferenceDistance;
+import org.gngtree.core.filter.SplitPlanes;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.TestIndex;
+import org.gngtree.core.tree.Hyperbox;
+import org.gngtree.core.tree.UpperTree;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tests the bounds from splitting hyperplanes at their worst case: the limit is exactly a row's distance. */
+class RouterSoundnessTest {
+    private static final int[] DIMENSIONS = {1, 2, 3, 8, 17, 64, 257};
+    private static final int LEVEL_COUNT = 3;
+
+    private final SplittableRandom random = new SplittableRandom(Long.getLong("gngtree.test.seed", 1));
+
+    @ParameterizedTest
+    @EnumSource
+    void noPlaneExcludesARowBesideIt(InputKind kind) {
+        checkPlanes(random, kind, 2000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void routerSelectsTheShardOfEveryMatchingRow(InputKind kind) throws IOException {
+        for (int dimension : DIMENSIONS) {
+            RowBlock rows = FilterSoundnessTest.generateRows(random, kind, 600, dimension, 150);
+            Manifest manifest = TestIndex.build(rows, 4, 8).manifest();
+            ShardRouter router = new ShardRouter(manifest);
+            QueryGenerator generator = new QueryGenerator(random, kind, rows);
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                float[] vector = generator.generateVector();
+                BitSet shards =
+                        router.selectShards(new Query.Knn(vector, 1), IndependentScan.measureRow(rows, row, vector));
+                Hyperbox box = spanBox(vector, copyRow(rows, row));
+                shards.and(router.selectShards(new Query.Box(box.lower(), box.upper(), -1, 1), 0));
+                assertThat(shards.get(findShard(manifest, rows, row)))
+                        .as("dimension %d, row %d", dimension, row)
+                        .isTrue();
+            }
+        }
+    }
+
+    /**
+     * Puts a row within rounding of the plane between two centres, where the assignment can choose the farther one, and
+     * the query on the plane's normal through the row. Further levels with random centres combine their planes with it.
+     */
+    static void checkPlanes(SplittableRandom random, InputKind kind, int trialCount) {
+        for (int trial = 0; trial < trialCount; trial++) {
+            int dimension = DIMENSIONS[random.nextInt(DIMENSIONS.length)];
+            int childCount = random.nextInt(2, 6);
+            float[] centres = FilterSoundnessTest.generateRows(random, kind, LEVEL_COUNT * childCount, dimension, 150)
+                    .getValues();
+            float[] row = interpolateCentres(centres, dimension, 0.5 + drawStep(random) * 0x1p-16);
+            float[] vector = interpolateCentres(centres, dimension, 0.5 + drawStep(random) * 4);
+            double distance = ReferenceDistance.computeSquaredDistance(vector, row, 0);
+            for (QueryShape shape :
+                    new QueryShape[] {new QueryShape.Ball(vector), QueryShape.Box.create(spanBox(vector, row))}) {
+                double limit = shape instanceof QueryShape.Ball ? distance : 0;
+                Halfspace halfspace = Halfspace.createUnbounded(dimension);
+                for (int offset = 0; offset < centres.length; offset += childCount * dimension) {
+                    halfspace = checkLevel(
+                            Arrays.copyOfRange(centres, offset, offset + childCount * dimension),
+                            row,
+                            shape,
+                            limit,
+                            halfspace);
+                }
+            }
+        }
+    }
+
+    /** Returns the half-space of the child that {@code row} is assigned to. */
+    private static Halfspace checkLevel(
+            float[] centres, float[] row, QueryShape shape, double limit, Halfspace parent) {
+        Splitter splitter = Splitter.ofCentres(centres, row.length);
+        int child = splitter.findNearestChild(row);
+        double[] radii = new double[splitter.getChildCount()];
+        radii[child] = Math.sqrt(ReferenceDistance.computeSquaredDistance(row, centres, child * row.length));
+        SplitPlanes.ChildBounds bounds = new SplitPlanes(centres, radii).new ChildBounds(shape.getCentre(), parent);
+        Halfspace halfspace = bounds.computeHalfspace(child, Double.POSITIVE_INFINITY);
+        assertThat(bounds.computeLowerBound(child)).isLessThanOrEqualTo(shape.getSquaredExtent(limit));
+        assertThat(shape.measureHalfspace(halfspace)).isBetween(0.0, limit);
+        return halfspace;
+    }
+
+    private static double drawStep(SplittableRandom random) {
+        return Math.scalb(random.nextDouble(-1, 1), -random.nextInt(24));
+    }
+
+    /** Returns the point at {@code fraction} of the way from the first centre to the second. */
+    private static float[] interpolateCentres(float[] centres, int dimension, double fraction) {
+        float[] point = new float[dimension];
+        for (int axis = 0; axis < dimension; axis++) {
+            point[axis] = (float) Math.clamp(
+                    centres[axis] * (1 - fraction) + centres[dimension + axis] * fraction,
+                    -Float.MAX_VALUE,
+                    Float.MAX_VALUE);
+        }
+        return point;
+    }
+
+    /** Returns the box that has the two points as opposite corners. */
+    private static Hyperbox spanBox(float[] first, float[] second) {
+        return new Hyperbox(first, first).merge(new Hyperbox(second, second));
+    }
+
+    private static float[] copyRow(RowBlock rows, int row) {
+        return Arrays.copyOfRange(rows.getValues(), row * rows.getDimension(), (row + 1) * rows.getDimension());
+    }
+
+    private static int findShard(Manifest manifest, RowBlock rows, int row) {
+        UpperTree tree = manifest.getUpperTree();
+        int label = UpperTree.ROOT_LABEL;
+        for (Splitter splitter = tree.getSplitter(label); splitter != null; splitter = tree.getSplitter(label)) {
+            label = tree.getChildLabels(label)[splitter.assignRows(rows, row, 1)[0]];
+        }
+        return manifest.getPlan().getShard(label);
+    }
+}
