@@ -18,6 +18,7 @@ import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
 import org.gngtree.cluster.system.SystemScheduler;
+import org.gngtree.cluster.system.ThreadPriority;
 import org.gngtree.cluster.system.TransportOptions;
 import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
@@ -122,6 +123,7 @@ public final class NodeServer {
                 heapBytes >> 20,
                 Kernels.getName());
         if (node.role() == NodeRole.WORKER) {
+            ThreadPriority.lowerServicePriorities();
             scheduler.startThread(() -> warmUpKernels(scheduler));
         }
     }

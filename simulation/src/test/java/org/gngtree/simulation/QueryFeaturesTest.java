@@ -146,6 +146,21 @@ class QueryFeaturesTest {
         });
     }
 
+    /** With a worker down, the others hold uneven shares of an answer at the size limit, so one exceeds its first quota. */
+    @Test
+    void largestAnswerIsCompleteWhenAWorkerExceedsItsQuota() {
+        runScenario(Query.MAX_HIT_COUNT, () -> {
+            for (String worker : List.of("worker-3", "worker-1")) {
+                cluster.getNode(worker).getMachine().cutPower();
+                Answer answer = callApi(api -> api.runQuery(DATASET, FULL_BOX));
+                assertThat(Arrays.equals(
+                                answer.ids(),
+                                LongStream.range(0, Query.MAX_HIT_COUNT).toArray()))
+                        .isTrue();
+            }
+        });
+    }
+
     /** In sorted input the smallest ids are in few shards, whose workers must supply several pages. */
     @Test
     void pageOfSortedInputEqualsTheScan() {

@@ -13,6 +13,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.search.ShardRouter;
 
 /**
@@ -37,7 +38,6 @@ final class IndexSearch {
     private final long version;
     private final Semaphore largeSearchPermits;
     private final List<QueryProgress> queries = new ArrayList<>();
-    private long hitCount;
 
     IndexSearch(
             Scheduler scheduler,
@@ -70,10 +70,10 @@ final class IndexSearch {
         }
         dispatcher.runProbes("search", remainingProbes, plan, part -> addPart(queries.get(part.probeIndex()), part));
         for (QueryProgress query : queries) {
-            if (!query.getDeferredShards().isEmpty()) {
+            if (query.hasDeferredShards()) {
                 deadline.runInTime(() -> {
                     runLargeSearch(query);
-                    return true;
+                    return scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
                 });
             }
         }
@@ -102,9 +102,11 @@ final class IndexSearch {
 
     /** Refuses the request as soon as its answers are known to be too large, without waiting for other workers. */
     private void addPart(QueryProgress query, ProbeDispatcher.Part part) {
-        hitCount -= query.getHitCount();
         query.addPart(part);
-        hitCount += query.getHitCount();
+        long hitCount = 0;
+        for (QueryProgress progress : queries) {
+            hitCount += progress.getHitCount();
+        }
         QueryParser.checkHitCount(hitCount, queries.size(), version);
     }
 
@@ -115,16 +117,55 @@ final class IndexSearch {
                     "this node is at its limit of concurrent large answers; retry later or on another node");
         }
         try {
-            BitSet shards = query.getDeferredShards();
-            int limit = query.getQuery().getMaxHitCount();
-            int pageSize = Math.min(limit, 2 * limit / dispatcher.countWorkers(shards) + EXTRA_PAGE_HIT_COUNT);
-            Query firstPage = query.getQuery().withPage(query.getQuery().getAfterId(), pageSize);
-            List<Probe> probes = List.of(new Probe(firstPage, Double.POSITIVE_INFINITY, shards));
-            while (!probes.isEmpty()) {
-                probes = fetchPages(query, probes);
+            if (query.getQuery().getMaxHitCount() > Query.MAX_HIT_COUNT) {
+                searchWithQuotas(query);
+            } else {
+                searchInPages(query);
             }
         } finally {
             largeSearchPermits.release();
+        }
+    }
+
+    /**
+     * Completes a query without a limit. A worker stops at its quota and sends only a count, so a refusal costs little
+     * more than finding the largest allowed answer, however many rows match. Workers that fill their quota get a larger one.
+     */
+    private void searchWithQuotas(QueryProgress query) {
+        int limit = query.getQuery().getMaxHitCount();
+        for (long quota = 0; query.hasDeferredShards(); ) {
+            BitSet shards = query.takeDeferredShards();
+            long share = ((long) limit - query.getHitCount()) / dispatcher.countWorkers(shards);
+            quota = Math.min(limit, Math.max(2 * quota, share + share / 4 + 1));
+            Query limited = query.getQuery().withPage(query.getQuery().getAfterId(), (int) quota);
+            dispatcher.runLargeProbes(
+                    SearchService.SEARCH_TO_LIMIT,
+                    List.of(new Probe(limited, Double.POSITIVE_INFINITY, shards)),
+                    part -> addPart(query, cancelIfFull(part)));
+        }
+    }
+
+    /** A worker tests its quota only between leaves, so a complete reply can be full too, and may then lack hits. */
+    private static ProbeDispatcher.Part cancelIfFull(ProbeDispatcher.Part part) {
+        Hits hits = part.result().hits();
+        int quota = part.probe().query().getMaxHitCount();
+        return hits != null && hits.ids().length == quota && quota <= Query.MAX_HIT_COUNT
+                ? new ProbeDispatcher.Part(
+                        part.probeIndex(),
+                        part.probe(),
+                        part.worker(),
+                        new SearchResult(null, part.result().counts()))
+                : part;
+    }
+
+    private void searchInPages(QueryProgress query) {
+        BitSet shards = query.takeDeferredShards();
+        int limit = query.getQuery().getMaxHitCount();
+        int pageSize = Math.min(limit, 2 * limit / dispatcher.countWorkers(shards) + EXTRA_PAGE_HIT_COUNT);
+        Query firstPage = query.getQuery().withPage(query.getQuery().getAfterId(), pageSize);
+        List<Probe> probes = List.of(new Probe(firstPage, Double.POSITIVE_INFINITY, shards));
+        while (!probes.isEmpty()) {
+            probes = fetchPages(query, probes);
         }
     }
 
@@ -132,7 +173,7 @@ final class IndexSearch {
     private List<Probe> fetchPages(QueryProgress query, List<Probe> probes) {
         int limit = query.getQuery().getMaxHitCount();
         List<Probe> nextProbes = new ArrayList<>();
-        dispatcher.runLargeProbes(probes, part -> {
+        dispatcher.runLargeProbes(SearchService.SEARCH_LARGE, probes, part -> {
             Hits page = part.result().hits();
             if (page == null) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());

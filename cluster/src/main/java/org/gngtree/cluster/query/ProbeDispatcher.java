@@ -77,14 +77,11 @@ final class ProbeDispatcher {
         runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), sink);
     }
 
-    /** Runs {@code probes} at the lowest priority and without a limit on the work. */
-    void runLargeProbes(List<Probe> probes, Consumer<Part> sink) {
+    /** Runs {@code probes} with one of the low-priority methods of {@link SearchService}. */
+    void runLargeProbes(RpcMethod<SearchRequest, SearchReply> method, List<Probe> probes, Consumer<Part> sink) {
         Scatter<Target, Reply> scatter = new Scatter<>(
                 (worker, targets) -> startCall(
-                        worker,
-                        targets,
-                        probes,
-                        request -> node.peers().startCall(worker, SearchService.SEARCH_LARGE, request)),
+                        worker, targets, probes, request -> node.peers().startCall(worker, method, request)),
                 node.scheduler(),
                 LARGE_HEDGE,
                 this::orderReplicas);

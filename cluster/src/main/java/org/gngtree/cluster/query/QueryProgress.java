@@ -18,6 +18,9 @@ final class QueryProgress {
     private final BitSet searchedShards = new BitSet();
     private final BitSet deferredShards = new BitSet();
 
+    /** The hits that workers had found in the deferred shards when they cancelled. */
+    private long deferredHitCount;
+
     QueryProgress(Query query) {
         this.query = query;
         this.accumulator = new HitAccumulator(query);
@@ -30,9 +33,10 @@ final class QueryProgress {
         }
         if (hits == null) {
             deferredShards.or(part.probe().shards());
+            deferredHitCount += part.result().counts().getHitCount();
             return;
         }
-        deferredShards.andNot(part.probe().shards());
+
         searchedShards.or(part.probe().shards());
 
         counts.addCounts(part.result().counts());
@@ -51,13 +55,21 @@ final class QueryProgress {
         return query;
     }
 
-    /** Returns a copy of the set of shards whose search a worker has cancelled. */
-    BitSet getDeferredShards() {
-        return (BitSet) deferredShards.clone();
+    boolean hasDeferredShards() {
+        return !deferredShards.isEmpty();
     }
 
+    /** Returns the shards whose search a worker has cancelled, which the caller must search again. */
+    BitSet takeDeferredShards() {
+        BitSet shards = (BitSet) deferredShards.clone();
+        deferredShards.clear();
+        deferredHitCount = 0;
+        return shards;
+    }
+
+    /** Returns a lower bound of the size of the answer. */
     int getHitCount() {
-        return accumulator.getHitCount();
+        return (int) Math.min(query.getMaxHitCount(), accumulator.getHitCount() + deferredHitCount);
     }
 
     Hits getHits() {

@@ -35,6 +35,7 @@ public final class QueryService {
     private final ManifestCache manifests;
     private final LabelLookup labels;
     private final SearchRoutes routes;
+    private final ConnectionWarmer connectionWarmer;
     private final Semaphore largeSearchPermits;
 
     public QueryService(NodeContext node, ManifestCache manifests) {
@@ -42,6 +43,8 @@ public final class QueryService {
         this.manifests = manifests;
         this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
         this.routes = new SearchRoutes(node);
+        this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
+        ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
         this.largeSearchPermits =
                 new Semaphore(Math.clamp(node.settings().memoryBytes() / HEAP_BYTES_PER_LARGE_SEARCH, 2, 64));
@@ -93,6 +96,7 @@ public final class QueryService {
     private List<Answer> answerInTime(String dataset, List<QueryRequest> requests) {
         long startNanoTime = node.scheduler().getNanoTime();
         QueryRequest first = requests.getFirst();
+        connectionWarmer.recordUse();
         try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())) {
             List<Query> queries = QueryParser.parseQueries(requests);
             PinnedVersion pinned = findLocalVersion(dataset, first)

@@ -16,13 +16,15 @@ import org.gngtree.cluster.catalog.Catalog;
 final class RelayGroups {
     private static final int RELAY_CANDIDATE_COUNT = 2;
 
-    private final int workerCount;
+    private final List<String> workers;
+    private final List<String> localGroup = new ArrayList<>();
     private final Map<String, Integer> groupIndexes = new HashMap<>();
     private final List<List<String>> relaysByGroup = new ArrayList<>();
 
     /** @param nodes all members, in an order on which the nodes agree */
     RelayGroups(List<String> workers, List<String> nodes, String localName) {
-        workerCount = workers.size();
+        this.workers = workers;
+        int workerCount = workers.size();
         int groupCount = (int) Math.ceil(Math.sqrt(workerCount));
         int localIndex = nodes.indexOf(localName);
         for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
@@ -30,6 +32,9 @@ final class RelayGroups {
                     workers.subList(groupIndex * workerCount / groupCount, (groupIndex + 1) * workerCount / groupCount);
             for (String worker : group) {
                 groupIndexes.put(worker, groupIndex);
+            }
+            if (group.contains(localName)) {
+                localGroup.addAll(group);
             }
             int firstIndex = group.contains(localName) ? group.indexOf(localName) : localIndex;
             relaysByGroup.add(Stream.concat(
@@ -49,8 +54,18 @@ final class RelayGroups {
         return new RelayGroups(workers, List.copyOf(catalog.members().keySet()), localName);
     }
 
-    int getWorkerCount() {
-        return workerCount;
+    List<String> getWorkers() {
+        return workers;
+    }
+
+    /** Returns the workers that the local node calls as a relay. */
+    List<String> getLocalGroup() {
+        return localGroup;
+    }
+
+    /** Returns the relays of all groups. */
+    List<String> listRelays() {
+        return relaysByGroup.stream().flatMap(List::stream).distinct().toList();
     }
 
     /** Returns 0 for an unknown worker, since any relay can call any worker. */

@@ -25,10 +25,13 @@ final class SearchRelay {
 
     private final NodeContext node;
     private final SearchRoutes routes;
+    private final ConnectionWarmer connectionWarmer;
 
     SearchRelay(NodeContext node, SearchRoutes routes) {
         this.node = node;
         this.routes = routes;
+        connectionWarmer = new ConnectionWarmer(
+                node, () -> routes.getRelayGroups(node.getCatalog()).getLocalGroup());
     }
 
     void registerHandler() {
@@ -36,6 +39,7 @@ final class SearchRelay {
     }
 
     private SearchReply relayRequest(SearchRequest request) {
+        connectionWarmer.recordUse();
         List<MergedResult> merged = new ArrayList<>();
         for (Probe probe : request.probes()) {
             merged.add(new MergedResult(probe.query(), SearchService.getRowLimit(request)));

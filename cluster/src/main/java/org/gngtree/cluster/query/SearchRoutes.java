@@ -32,6 +32,13 @@ final class SearchRoutes {
         return relayLatencies;
     }
 
+    /** Returns the nodes to which the default plan sends a query's calls. */
+    List<String> listFirstHops() {
+        Catalog catalog = node.getCatalog();
+        RelayGroups groups = getRelayGroups(catalog);
+        return usesRelays(catalog, QueryPlan.DEFAULT) ? groups.listRelays() : groups.getWorkers();
+    }
+
     RelayGroups getRelayGroups(Catalog catalog) {
         CachedGroups cached = cachedGroups;
         if (cached == null || !cached.members.equals(catalog.members())) {
@@ -43,7 +50,7 @@ final class SearchRoutes {
 
     /** By default, queries use relays once the workers exceed two levels of a reduce tree. */
     boolean usesRelays(Catalog catalog, QueryPlan plan) {
-        int workerCount = getRelayGroups(catalog).getWorkerCount();
+        int workerCount = getRelayGroups(catalog).getWorkers().size();
         int fanOut = node.settings().reduceFanOut();
         return switch (Objects.requireNonNullElse(plan.fanOut(), QueryPlan.FanOut.AUTOMATIC)) {
             case AUTOMATIC -> workerCount > fanOut * fanOut;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -27,6 +28,10 @@ public final class SearchService {
     static final RpcMethod<SearchRequest, SearchReply> SEARCH = defineSearch("query.search", RpcMethod.Purpose.QUERY);
     static final RpcMethod<SearchRequest, SearchReply> SEARCH_LARGE =
             defineSearch("query.search-large", RpcMethod.Purpose.LARGE_QUERY);
+
+    /** Like {@link #SEARCH_LARGE}, but cancels a probe once it has as many hits as its limit, instead of seeking the smallest ids. */
+    static final RpcMethod<SearchRequest, SearchReply> SEARCH_TO_LIMIT =
+            defineSearch("query.search-to-limit", RpcMethod.Purpose.LARGE_QUERY);
 
     /** A range query that compares more rows than this on one worker is large, which also bounds the reply. */
     private static final int MAX_COMPARED_ROW_COUNT = 16_384;
@@ -61,7 +66,14 @@ public final class SearchService {
         node.rpc()
                 .registerAsyncHandler(
                         SEARCH, request -> startSearch(request, interactiveQueue, createSizeLimit(request)));
-        node.rpc().registerAsyncHandler(SEARCH_LARGE, request -> startSearch(request, largeQueue, _ -> false));
+        node.rpc().registerAsyncHandler(SEARCH_LARGE, request -> startSearch(request, largeQueue, (_, _) -> false));
+        node.rpc()
+                .registerAsyncHandler(
+                        SEARCH_TO_LIMIT,
+                        request -> startSearch(
+                                request,
+                                largeQueue,
+                                (query, counts) -> counts.getHitCount() >= query.getMaxHitCount()));
         InputScan.registerHandler(node, store);
         RowFetcher.registerHandler(node, store);
     }
@@ -76,15 +88,15 @@ public final class SearchService {
                 4L * MAX_COMPARED_ROW_COUNT / request.probes().size(), MIN_COMPARED_ROW_LIMIT, MAX_COMPARED_ROW_COUNT);
     }
 
-    private static Predicate<SearchCounts> createSizeLimit(SearchRequest request) {
+    private static BiPredicate<Query, SearchCounts> createSizeLimit(SearchRequest request) {
         int comparedRowLimit = getRowLimit(request);
-        return counts ->
+        return (_, counts) ->
                 counts.getComparedRowCount() > comparedRowLimit || counts.getReadRowCount() > MAX_READ_ROW_COUNT;
     }
 
     /** Cancels every probe at the request's timeout, and a range query once {@code isTooLarge} holds. */
     private CompletableFuture<SearchReply> startSearch(
-            SearchRequest request, SearchQueue queue, Predicate<SearchCounts> isTooLarge) {
+            SearchRequest request, SearchQueue queue, BiPredicate<Query, SearchCounts> isTooLarge) {
         long startNanoTime = node.scheduler().getNanoTime();
         Predicate<SearchCounts> isExpired =
                 _ -> node.scheduler().getNanoTime() - startNanoTime >= request.timeoutNanos();
@@ -99,8 +111,9 @@ public final class SearchService {
         return shards.startWithShards(names, open -> {
                     List<SearchTask> tasks = new ArrayList<>();
                     for (Probe probe : request.probes()) {
-                        Predicate<SearchCounts> shouldCancel =
-                                probe.query() instanceof Query.Knn ? isExpired : isExpired.or(isTooLarge);
+                        Predicate<SearchCounts> shouldCancel = probe.query() instanceof Query.Knn
+                                ? isExpired
+                                : isExpired.or(counts -> isTooLarge.test(probe.query(), counts));
                         tasks.add(new SearchTask(
                                 selectShards(probe, allShards, open), probe.query(), probe.bound(), shouldCancel));
                     }

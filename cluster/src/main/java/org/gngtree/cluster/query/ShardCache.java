@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
-    /** The share of the budget up to which the shards of a latest version keep their full codes. */
+    /** The share of the budget up to which the shards that queries are sent to keep their full codes. */
     private static final double SERVING_CODE_SHARE = 0.8;
     /** The same for all other shards. */
     private static final double OTHER_CODE_SHARE = 0.5;
@@ -126,7 +127,9 @@ public final class ShardCache {
                 evictEntry(entry);
             }
         }
-        for (Entry entry : listEntries()) {
+        for (Entry entry : listEntries().stream()
+                .sorted(Comparator.comparing(open -> !isPreferred(open.name)))
+                .toList()) {
             if (!entry.isResident && expectedNames.contains(entry.name) && fitsCodes(entry.name, entry.codeBytes)) {
                 // Queries keep using the open shard until its replacement is ready.
                 Tasks.tryAction(
@@ -141,6 +144,14 @@ public final class ShardCache {
         }
     }
 
+    /** Returns whether shard {@code name} belongs to a latest version, and this worker is its first healthy replica. */
+    boolean isPreferred(String name) {
+        Blob blob = node.getCatalog().blobs().get(name);
+        return blob != null
+                && isServing(name)
+                && node.peers().orderByHealth(blob.replicas()).indexOf(node.getName()) == 0;
+    }
+
     private boolean isServing(String name) {
         long buildId = BlobNames.getOwnerId(name);
         return node.getCatalog().datasets().values().stream()
@@ -150,7 +161,7 @@ public final class ShardCache {
 
     private boolean fitsCodes(String name, long codeBytes) {
         return getResidentBytes() + codeBytes
-                <= budgetBytes * (isServing(name) ? SERVING_CODE_SHARE : OTHER_CODE_SHARE);
+                <= budgetBytes * (isPreferred(name) ? SERVING_CODE_SHARE : OTHER_CODE_SHARE);
     }
 
     private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {

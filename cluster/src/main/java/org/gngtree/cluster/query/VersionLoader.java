@@ -34,12 +34,14 @@ public final class VersionLoader {
     private final BlobStore store;
     private final ManifestCache manifests;
     private final ShardCache shards;
+    private final RowPreloader rowPreloader;
 
     public VersionLoader(NodeContext node, BlobStore store, ManifestCache manifests, ShardCache shards) {
         this.node = node;
         this.store = store;
         this.manifests = manifests;
         this.shards = shards;
+        rowPreloader = new RowPreloader(node, store, shards);
         node.rpc().registerHandler(LOAD, this::loadLocalFiles);
         node.rpc()
                 .registerHandler(
@@ -76,6 +78,7 @@ public final class VersionLoader {
                     .ifPresent(version -> Tasks.tryAction(
                             "Loading a manifest", () -> manifests.getManifest(catalog, version.buildId())));
         }
+        rowPreloader.preloadRows();
     }
 
     private <Q, R> SortedMap<String, R> callReachableNodes(

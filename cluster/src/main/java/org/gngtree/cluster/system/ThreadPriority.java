@@ -1,20 +1,47 @@
 package org.gngtree.cluster.system;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sets the operating system priority of a thread, which {@link Thread#setPriority} does not do on Linux. */
-final class ThreadPriority {
+public final class ThreadPriority {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
     private static final int PRIO_PROCESS = 0;
     private static final int CALLER = 0;
     private static final int MAX_NICE_VALUE = 19;
 
+    /**
+     * Nice values by prefix of the thread name. They let queries preempt these threads, which still outweigh build work
+     * ten times or more. The optimizing compiler otherwise takes half of a single core from queries for minutes.
+     */
+    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 8, "bulk-io-", 5);
+
     private ThreadPriority() {}
+
+    /** Lowers the priority of the running compiler and bulk transfer threads. Does nothing on other systems than Linux. */
+    public static void lowerServicePriorities() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                String name = readThreadName(thread);
+                SERVICE_NICE_VALUES.forEach((prefix, niceValue) -> {
+                    if (name.startsWith(prefix)) {
+                        setNiceValue(Integer.parseInt(thread.getFileName().toString()), niceValue);
+                    }
+                });
+            }
+        } catch (IOException exception) {
+            LOGGER.debug("cannot list the threads of this process", exception);
+        }
+    }
 
     /**
      * Gives the calling thread the lowest priority. This is irreversible without privileges, and threads that the
@@ -22,6 +49,19 @@ final class ThreadPriority {
      * method does nothing there.
      */
     static void minimizePriority() {
+        setNiceValue(CALLER, MAX_NICE_VALUE);
+    }
+
+    /** Returns an empty name if the thread has ended. */
+    private static String readThreadName(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException exception) {
+            return "";
+        }
+    }
+
+    private static void setNiceValue(int threadId, int niceValue) {
         if (!"Linux".equals(System.getProperty("os.name"))) {
             return;
         }
@@ -31,7 +71,7 @@ final class ThreadPriority {
                     linker.defaultLookup().findOrThrow("setpriority"),
                     FunctionDescriptor.of(
                             ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
-            if ((int) setPriority.invokeExact(PRIO_PROCESS, CALLER, MAX_NICE_VALUE) != 0) {
+            if ((int) setPriority.invokeExact(PRIO_PROCESS, threadId, niceValue) != 0) {
                 LOGGER.warn("setpriority failed; background work competes with queries");
             }
         } catch (Throwable failure) {

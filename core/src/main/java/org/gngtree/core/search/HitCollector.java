@@ -49,6 +49,10 @@ final class HitCollector {
         return (query instanceof Query.Knn && heap.getSize() == maxHitCount) ? heap.getMaxDistance() : maxDistance;
     }
 
+    int getHitCount() {
+        return heap.getSize();
+    }
+
     Hits toHits() {
         return query instanceof Query.Box ? new Hits(heap.sortIds(), null) : heap.sortByDistance();
     }

@@ -4,12 +4,13 @@ import java.nio.ByteBuffer;
 
 /** The work of a search so far. Not thread-safe. */
 public final class SearchCounts {
-    public static final int SERIALIZED_SIZE = 4 * Long.BYTES;
+    public static final int SERIALIZED_SIZE = 5 * Long.BYTES;
 
     private long filteredRowCount;
     private long comparedRowCount;
     private long readRowCount;
     private long readCount;
+    private long hitCount;
 
     /** Returns the rows in the leaves that no box or ball excluded. */
     public long getFilteredRowCount() {
@@ -30,7 +31,13 @@ public final class SearchCounts {
         return readCount;
     }
 
+    /** Returns the size that the answer had when cancellation was last tested. A range query has at least as many hits. */
+    public long getHitCount() {
+        return hitCount;
+    }
+
     public void addCounts(SearchCounts other) {
+        hitCount += other.hitCount;
         filteredRowCount += other.filteredRowCount;
         comparedRowCount += other.comparedRowCount;
         readRowCount += other.readRowCount;
@@ -41,7 +48,8 @@ public final class SearchCounts {
         buffer.putLong(filteredRowCount)
                 .putLong(comparedRowCount)
                 .putLong(readRowCount)
-                .putLong(readCount);
+                .putLong(readCount)
+                .putLong(hitCount);
     }
 
     public static SearchCounts readFrom(ByteBuffer buffer) {
@@ -50,7 +58,12 @@ public final class SearchCounts {
         counts.comparedRowCount = buffer.getLong();
         counts.readRowCount = buffer.getLong();
         counts.readCount = buffer.getLong();
+        counts.hitCount = buffer.getLong();
         return counts;
+    }
+
+    void setHitCount(int count) {
+        hitCount = count;
     }
 
     void countLeaf(int rowCount) {

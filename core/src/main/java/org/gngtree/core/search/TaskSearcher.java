@@ -179,6 +179,7 @@ final class TaskSearcher {
 
     /** Returns whether the task is cancelled. */
     private boolean updateCancellation() {
+        counts.setHitCount(collector.getHitCount());
         isCancelled = isCancelled || task.shouldCancel().test(counts);
         return isCancelled;
     }

@@ -122,8 +122,6 @@ public final class SimulatedProcess implements Scheduler {
         return new ProcessorUsage(0, 0);
     }
 
-    
-
     @Override
     public void startThread(Runnable task) {
         new ThreadScheduler(task).thread.start();

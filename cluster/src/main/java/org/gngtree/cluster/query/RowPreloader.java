@@ -1,0 +1,70 @@
+package org.gngtree.cluster.query;
+
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+
+/**
+ * Reads the shards that this worker answers for into the page cache, once each. Builds bypass that cache, and queries
+ * touch so few rows that they would take hours to fill it. Used by one thread.
+ */
+final class RowPreloader {
+    /** The heap takes half of the machine's memory, and about this multiple of it is left for the page cache. */
+    private static final double CACHE_BYTES_PER_HEAP_BYTE = 0.65;
+
+    /** One unit of background work, after which build tasks and large queries get their turn. */
+    private static final int STEP_BYTES = 32 << 20;
+
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ShardCache shards;
+    private final Set<String> loadedNames = new HashSet<>();
+
+    RowPreloader(NodeContext node, BlobStore store, ShardCache shards) {
+        this.node = node;
+        this.store = store;
+        this.shards = shards;
+    }
+
+    /** Loads the preferred shards that are not loaded yet, as far as they fit together. */
+    void preloadRows() {
+        Catalog catalog = node.getCatalog();
+        List<Blob> preferred = store.listIntactNames().stream()
+                .filter(name -> BlobNames.isShard(name) && shards.isPreferred(name))
+                .flatMap(name -> Stream.ofNullable(catalog.blobs().get(name)))
+                .toList();
+        loadedNames.removeIf(name -> !catalog.blobs().containsKey(name));
+        long freeBytes = (long) (node.settings().memoryBytes() * CACHE_BYTES_PER_HEAP_BYTE);
+        for (Blob shard : preferred) {
+            freeBytes -= shard.size();
+            if (freeBytes >= 0 && loadedNames.add(shard.name())) {
+                Tasks.tryAction("Preloading " + shard.name(), () -> readFile(shard));
+            }
+        }
+    }
+
+    private void readFile(Blob shard) {
+        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(shard.size(), 1, BUFFER_BYTES));
+        for (long stepStart = 0; stepStart < shard.size(); stepStart += STEP_BYTES) {
+            long start = stepStart;
+            long end = Math.min(shard.size(), start + STEP_BYTES);
+            store.readBlob(shard.name(), Scheduler.WorkClass.BACKGROUND, source -> {
+                for (long position = start; position < end; position += buffer.capacity()) {
+                    source.readFully(position, buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)));
+                }
+                return true;
+            });
+        }
+    }
+}
