@@ -1,11 +1,16 @@
 package org.gngtree.core.data;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
 
 /** Little-endian buffers and bulk transfers that advance the position. */
 public final class Buffers {
+    /** Reads and writes a long at any offset of a byte array. */
+    public static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     public static final int MAX_VARINT_SIZE = 10;
 
     private static final int BITS_PER_VARINT_BYTE = 7;

@@ -74,6 +74,35 @@ public final class RowBlock {
         rowCount += source.rowCount;
     }
 
+    /** Appends rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]} of {@code source}. */
+    public void addRows(RowBlock source, int[] rowIndexes, int start, int end) {
+        int firstRow = reserveRows(end - start);
+        for (int position = start; position < end; ) {
+            int runLength = measureRun(rowIndexes, position, end);
+            copyRows(source, rowIndexes[position], firstRow + position - start, runLength);
+            position += runLength;
+        }
+    }
+
+    /** Returns how many consecutive integers start at {@code rowIndexes[start]}, counting none from {@code end} on. */
+    public static int measureRun(int[] rowIndexes, int start, int end) {
+        int position = start + 1;
+        while (position < end && rowIndexes[position] == rowIndexes[position - 1] + 1) {
+            position++;
+        }
+        return position - start;
+    }
+
+    /** Overwrites {@code count} rows from {@code targetRow}, within the capacity, with those of {@code source} from {@code sourceRow}. */
+    public void copyRows(RowBlock source, int sourceRow, int targetRow, int count) {
+        System.arraycopy(source.values, sourceRow * dimension, values, targetRow * dimension, count * dimension);
+        if (count == 1) {
+            ids[targetRow] = source.ids[sourceRow];
+        } else {
+            System.arraycopy(source.ids, sourceRow, ids, targetRow, count);
+        }
+    }
+
     /** Appends {@code addedCount} rows whose ids and values the caller must set, and returns the index of the first. */
     public int reserveRows(int addedCount) {
         ensureCapacity(rowCount + addedCount);

@@ -3,7 +3,7 @@ package org.gngtree.core.filter;
 import org.gngtree.core.kernel.Kernels;
 
 /**
- * The inner loops of code construction and filtering. The two estimates and the distances to cells and to projected boxes depend on the vector width in their last bits.
+ * The inner loops of code construction and filtering. The estimates and the distances to cells and to projected boxes depend on the vector width in their last bits.
  * All other results are the same in every implementation.
  */
 interface FilterKernels {
@@ -35,8 +35,11 @@ interface FilterKernels {
     /** Estimates the squared distance from {@code vector} to the nearest point of a box. */
     double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper);
 
-    /** Adds the row at {@code values[offset]} to {@code sums}. */
-    void addRow(float[] values, int offset, double[] sums);
+    /** Adds the first {@code rowCount} rows of {@code values} to {@code sums}, in row order. */
+    void addRows(float[] values, int rowCount, double[] sums);
+
+    /** Stores the squared distances from {@code vector} to the first rows of {@code values}, summed in float32 in any order. */
+    void estimateRowDistances(float[] vector, float[] values, float[] distances);
 
     /**
      * Sets byte r of {@code packedCodes[axis]} to the code of row r, for at most eight consecutive rows at {@code

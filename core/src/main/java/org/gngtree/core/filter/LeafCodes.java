@@ -1,6 +1,5 @@
 package org.gngtree.core.filter;
 
-import java.nio.ByteBuffer;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.tree.Hyperbox;
@@ -16,6 +15,9 @@ import org.gngtree.core.tree.Hyperbox;
 public final class LeafCodes {
     /** The rows per block, which is also the number of bits in a row mask. */
     public static final int BLOCK_ROW_COUNT = Long.SIZE;
+
+    /** The rows that are encoded together, one byte of a long each. */
+    public static final int GROUP_ROW_COUNT = Long.BYTES;
 
     public static final int CODE_BITS = 4;
     public static final int CELL_COUNT = 1 << CODE_BITS;
@@ -75,9 +77,14 @@ public final class LeafCodes {
         return new byte[size + FilterKernels.ARRAY_PADDING];
     }
 
-    /** Writes the codes of {@code rowCount} consecutive rows, which lie in {@code box}, at {@code codes[codeOffset]}. */
-    public static void encodeRows(
-            RowBlock rows, int firstRow, int rowCount, Hyperbox box, byte[] codes, int codeOffset) {
+    /** Writes the codes of {@code rows}, which lie in {@code box}, at {@code codes[codeOffset]}. */
+    public static void encodeRows(RowBlock rows, Hyperbox box, byte[] codes, int codeOffset) {
+        encodeRows(rows, box, codes, codeOffset, (_, _, _) -> {});
+    }
+
+    /** Like {@link #encodeRows(RowBlock, Hyperbox, byte[], int)}, and passes the codes to {@code consumer} too. */
+    public static void encodeRows(RowBlock rows, Hyperbox box, byte[] codes, int codeOffset, GroupConsumer consumer) {
+        int rowCount = rows.getRowCount();
         int dimension = rows.getDimension();
         int pairCount = getBytesPerRow(dimension);
         double[] origins = new double[dimension];
@@ -87,21 +94,24 @@ public final class LeafCodes {
             scales[axis] = computeScale(box, axis);
         }
         long[] packedCodes = new long[2 * pairCount];
-        ByteBuffer output = Buffers.wrap(codes);
-        for (int row = 0; row < rowCount; row += Long.BYTES) {
-            int groupSize = Math.min(Long.BYTES, rowCount - row);
+
+        for (int row = 0; row < rowCount; row += GROUP_ROW_COUNT) {
+            int groupSize = Math.min(GROUP_ROW_COUNT, rowCount - row);
             FilterKernels.SELECTED.packCodes(
-                    rows.getValues(), (firstRow + row) * dimension, groupSize, origins, scales, packedCodes);
-            int stride = getStride(row, rowCount);
-            int offset = codeOffset + locateRow(row, dimension);
-            for (int pair = 0; pair < pairCount; pair++, offset += stride) {
-                long codePairs = packedCodes[2 * pair] | (packedCodes[2 * pair + 1] << CODE_BITS);
-                if (groupSize == Long.BYTES) {
-                    output.putLong(offset, codePairs);
-                } else {
-                    for (int index = 0; index < groupSize; index++) {
-                        codes[offset + index] = (byte) (codePairs >>> (index * Byte.SIZE));
-                    }
+                    rows.getValues(), row * dimension, groupSize, origins, scales, packedCodes);
+            storeGroup(packedCodes, groupSize, codes, codeOffset + locateRow(row, dimension), getStride(row, rowCount));
+            consumer.acceptGroup(row, groupSize, packedCodes);
+        }
+    }
+
+    private static void storeGroup(long[] packedCodes, int groupSize, byte[] codes, int offset, int stride) {
+        for (int pair = 0; pair < packedCodes.length / 2; pair++) {
+            long codePairs = packedCodes[2 * pair] | (packedCodes[2 * pair + 1] << CODE_BITS);
+            if (groupSize == GROUP_ROW_COUNT) {
+                Buffers.LONGS.set(codes, offset + pair * stride, codePairs);
+            } else {
+                for (int index = 0; index < groupSize; index++) {
+                    codes[offset + pair * stride + index] = (byte) (codePairs >>> (index * Byte.SIZE));
                 }
             }
         }
@@ -117,5 +127,12 @@ public final class LeafCodes {
     static int computeCode(float value, double origin, double scale) {
         return (int) Double.doubleToRawLongBits((value - origin) * scale - 0.5 + FilterKernels.DOUBLE_ROUNDING_BIAS)
                 & CODE_MASK;
+    }
+
+    /** Receives the codes of a leaf group by group. */
+    @FunctionalInterface
+    public interface GroupConsumer {
+        /** Byte r of {@code packedCodes[axis]} is the code of row {@code firstRow + r}. */
+        void acceptGroup(int firstRow, int rowCount, long[] packedCodes);
     }
 }

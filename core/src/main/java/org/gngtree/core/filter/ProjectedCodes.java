@@ -26,7 +26,7 @@ public final class ProjectedCodes {
     private final byte[] bytes;
 
     /**
-     * Wraps the result of {@link #encodeLeaves}.
+     * Wraps the result of {@link ProjectedCodeEncoder#toBytes}.
      *
      * @param region the region of the subtree
      * @param leafStarts the first row of each leaf, then the row count
@@ -40,27 +40,11 @@ public final class ProjectedCodes {
         projection = new Projection(region, Buffers.getFloats(buffer, basisSize));
     }
 
-    /** Returns the serialized form for the leaves that {@code leafStarts} delimits in {@code rows}. */
-    public static byte[] encodeLeaves(Projection projection, RowBlock rows, int[] leafStarts) {
-        int leafCount = leafStarts.length - 1;
-        int codeSize = leafStarts[leafCount] * BYTES_PER_ROW;
-        byte[] bytes = new byte[codeSize + (leafCount * BOUNDS_PER_LEAF + projection.getBasis().length) * Float.BYTES];
-        ByteBuffer tail = Buffers.wrap(bytes).position(codeSize);
-        for (int leaf = 0; leaf < leafCount; leaf++) {
-            int firstRow = leafStarts[leaf];
-            Hyperbox box = encodeLeaf(
-                    projection, rows, firstRow, leafStarts[leaf + 1] - firstRow, bytes, firstRow * BYTES_PER_ROW);
-            Buffers.putFloats(tail, box.lower());
-            Buffers.putFloats(tail, box.upper());
-        }
-        Buffers.putFloats(tail, projection.getBasis());
-        return bytes;
-    }
-
     /** Returns whether the stored bounds and codes of {@code leaf} are those of {@code leafRows}. */
     public boolean matchesLeaf(int leaf, RowBlock leafRows) {
         byte[] codes = new byte[leafRows.getRowCount() * BYTES_PER_ROW];
-        Hyperbox box = encodeLeaf(projection, leafRows, 0, leafRows.getRowCount(), codes, 0);
+        Hyperbox box = ProjectedCodeEncoder.encodeLeaf(
+                projection, leafRows, new RowBlock(Projection.DIRECTION_COUNT, 0), codes, 0);
         int count = Projection.DIRECTION_COUNT;
         int offset = leaf * BOUNDS_PER_LEAF;
         return Arrays.equals(box.lower(), 0, count, bounds, offset, offset + count)
@@ -100,14 +84,5 @@ public final class ProjectedCodes {
 
     int getCodeOffset(int leaf) {
         return leafStarts[leaf] * BYTES_PER_ROW;
-    }
-
-    private static Hyperbox encodeLeaf(
-            Projection projection, RowBlock rows, int firstRow, int rowCount, byte[] codes, int codeOffset) {
-        RowBlock projected = RowBlock.wrap(
-                Projection.DIRECTION_COUNT, 0, projection.projectRows(rows.getValues(), firstRow, rowCount));
-        Hyperbox box = Hyperbox.ofRows(projected, 0, rowCount);
-        LeafCodes.encodeRows(projected, 0, rowCount, box, codes, codeOffset);
-        return box;
     }
 }

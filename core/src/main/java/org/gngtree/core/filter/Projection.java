@@ -26,7 +26,7 @@ public final class Projection {
         this.basis = basis;
     }
 
-    static boolean supportsRegion(Region region) {
+    public static boolean supportsRegion(Region region) {
         return region.radius() >= MIN_RADIUS && region.radius() <= MAX_RADIUS;
     }
 
@@ -54,14 +54,18 @@ public final class Projection {
 
     /** Returns the projections of {@code rowCount} consecutive rows of {@code values}, row-major. */
     float[] projectRows(float[] values, int firstRow, int rowCount) {
+        float[] projected = new float[rowCount * DIRECTION_COUNT];
+        projectRows(values, firstRow, rowCount, projected);
+        return projected;
+    }
+
+    void projectRows(float[] values, int firstRow, int rowCount, float[] projected) {
         float[] centre = region.centre();
         float[] differences = new float[basis.length / DIRECTION_COUNT];
-        float[] projected = new float[rowCount * DIRECTION_COUNT];
         for (int row = 0; row < rowCount; row++) {
             FilterKernels.SELECTED.subtractOrigin(values, (firstRow + row) * centre.length, centre, differences);
             FilterKernels.SELECTED.projectVector(differences, basis, projected, row * DIRECTION_COUNT);
         }
-        return projected;
     }
 
     /**

@@ -15,7 +15,7 @@ public final class ProjectionTrainer {
     private static final int MIN_DIMENSION = 2 * DIRECTION_COUNT;
 
     private static final int MIN_ROW_COUNT = 128;
-    private static final int MAX_SAMPLE_ROW_COUNT = 512;
+
     private static final int ITERATION_COUNT = 4;
 
     /** Below this share of the variance, projected distances exclude too few rows. */
@@ -32,15 +32,11 @@ public final class ProjectionTrainer {
     private ProjectionTrainer(RowBlock rows, Region region) {
         this.region = region;
         dimension = rows.getDimension();
-        sampleRowCount = Math.min(rows.getRowCount(), MAX_SAMPLE_ROW_COUNT);
-        sample = new float[sampleRowCount * dimension];
-        for (int index = 0; index < sampleRowCount; index++) {
-            int row = (int) ((long) index * rows.getRowCount() / sampleRowCount);
-            System.arraycopy(rows.getValues(), row * dimension, sample, index * dimension, dimension);
-        }
+        sampleRowCount = rows.getRowCount();
+        sample = rows.getValues();
     }
 
-    /** Returns a projection for {@code rows}, which lie in {@code region}, or null if none is worth storing. */
+    /** Returns a projection for the sample {@code rows}, which lie in {@code region}, or null if none is worth storing. */
     public static @Nullable Projection trainProjection(RowBlock rows, Region region) {
         boolean isEligible = rows.getDimension() >= MIN_DIMENSION
                 && rows.getRowCount() >= MIN_ROW_COUNT

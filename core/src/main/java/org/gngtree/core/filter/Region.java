@@ -13,13 +13,15 @@ public record Region(Hyperbox box, float[] centre, double radius) {
     private static final double ROUND_DOWN = 1 - FilterKernels.RELATIVE_ERROR;
     private static final double ROUND_UP = 1 + FilterKernels.RELATIVE_ERROR;
 
-    /** Returns the region of {@code rowCount} consecutive rows in {@code box}, with the ball centred on their mean. */
-    public static Region encloseRows(RowBlock rows, int firstRow, int rowCount, Hyperbox box) {
-        double[] sums = new double[rows.getDimension()];
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
-            FilterKernels.SELECTED.addRow(rows.getValues(), row * sums.length, sums);
-        }
-        return createPoint(box, sums, rowCount).extendBall(rows, firstRow, rowCount);
+    /** Exceeds twice the relative error of a float32 sum of 2,048 squared differences. */
+    private static final float ESTIMATE_MARGIN = 0x1p-10f;
+
+    /** Below this, underflow may have shortened a float32 estimate by more than the margin. */
+    private static final float MIN_ACCURATE_ESTIMATE = 0x1p-100f;
+
+    /** Returns the region of {@code rows}, which lie in {@code box}, with the ball centred on their mean. */
+    public static Region encloseRows(RowBlock rows, Hyperbox box) {
+        return createPoint(box, sumRows(rows), rows.getRowCount()).extendBall(rows);
     }
 
     /** Returns a region that contains all {@code regions}, of which there is at least one. */
@@ -28,7 +30,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
         double[] sums = new double[box.lower().length];
         for (Region region : regions) {
             box = box.merge(region.box);
-            FilterKernels.SELECTED.addRow(region.centre, 0, sums);
+            FilterKernels.SELECTED.addRows(region.centre, 1, sums);
         }
         float[] centre = createPoint(box, sums, regions.size()).centre;
         double radius = 0;
@@ -48,20 +50,62 @@ public record Region(Hyperbox box, float[] centre, double radius) {
     }
 
     /**
-     * Returns this region with a radius that also covers {@code rowCount} consecutive rows. Estimates only select the
+     * Returns this region with a radius that also covers {@code rows}. Estimates only select the
      * rows to measure, so the result does not depend on the vector width.
      */
-    public Region extendBall(RowBlock rows, int firstRow, int rowCount) {
+    public Region extendBall(RowBlock rows) {
+        float[] estimates = new float[rows.getRowCount()];
+        FilterKernels.SELECTED.estimateRowDistances(centre, rows.getValues(), estimates);
+        float maxEstimate = findMaximum(estimates);
+        double maxDistance = maxEstimate >= MIN_ACCURATE_ESTIMATE && Float.isFinite(maxEstimate)
+                ? measureFarthestRow(rows, estimates, maxEstimate * (1 - ESTIMATE_MARGIN))
+                : measureFarthestRow(rows, estimates, 0);
+        return new Region(box, centre, Math.max(radius, Math.sqrt(maxDistance) * ROUND_UP));
+    }
+
+    /** Compares bit patterns, which is faster and gives the same order for values that are not negative. */
+    private static float findMaximum(float[] values) {
+        int maxBits = 0;
+        for (float value : values) {
+            maxBits = Math.max(maxBits, Float.floatToRawIntBits(value));
+        }
+        return Float.intBitsToFloat(maxBits);
+    }
+
+    /** Returns the largest reference distance among the rows whose estimate is at least {@code minEstimate}. */
+    private double measureFarthestRow(RowBlock rows, float[] estimates, float minEstimate) {
         double maxDistance = 0;
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
+        for (int row = 0; row < estimates.length; row++) {
             int offset = row * centre.length;
-            if (FilterKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), offset) * ROUND_UP
-                    > maxDistance) {
+            if (estimates[row] >= minEstimate
+                    && FilterKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), offset) * ROUND_UP
+                            > maxDistance) {
                 maxDistance = Math.max(
                         maxDistance, ReferenceDistance.computeSquaredDistance(centre, rows.getValues(), offset));
             }
         }
-        return new Region(box, centre, Math.max(radius, Math.sqrt(maxDistance) * ROUND_UP));
+        return maxDistance;
+    }
+
+    /** Returns the sum of the squared distances from {@code rows}, which lie in {@code box}, to their mean. */
+    public static double computeSquaredError(RowBlock rows, Hyperbox box) {
+        double[] sums = sumRows(rows);
+        float[] centre = createPoint(box, sums, rows.getRowCount()).centre;
+        double error = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            error += FilterKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), row * centre.length);
+        }
+        for (int axis = 0; axis < centre.length; axis++) {
+            double roundingError = sums[axis] / rows.getRowCount() - centre[axis];
+            error -= rows.getRowCount() * roundingError * roundingError;
+        }
+        return error;
+    }
+
+    private static double[] sumRows(RowBlock rows) {
+        double[] sums = new double[rows.getDimension()];
+        FilterKernels.SELECTED.addRows(rows.getValues(), rows.getRowCount(), sums);
+        return sums;
     }
 
     /**

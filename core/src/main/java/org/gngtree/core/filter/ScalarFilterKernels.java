@@ -13,14 +13,34 @@ final class ScalarFilterKernels implements FilterKernels {
     }
 
     @Override
-    public void addRow(float[] values, int offset, double[] sums) {
-        addRowFrom(0, values, offset, sums);
+    public void addRows(float[] values, int rowCount, double[] sums) {
+        addRowsFrom(0, values, rowCount, sums);
     }
 
-    static void addRowFrom(int firstAxis, float[] values, int offset, double[] sums) {
+    static void addRowsFrom(int firstAxis, float[] values, int rowCount, double[] sums) {
         for (int axis = firstAxis; axis < sums.length; axis++) {
-            sums[axis] += values[offset + axis];
+            double sum = sums[axis];
+            for (int row = 0; row < rowCount; row++) {
+                sum += values[row * sums.length + axis];
+            }
+            sums[axis] = sum;
         }
+    }
+
+    @Override
+    public void estimateRowDistances(float[] vector, float[] values, float[] distances) {
+        for (int row = 0; row < distances.length; row++) {
+            distances[row] = sumSquaresFrom(0, vector, values, row * vector.length);
+        }
+    }
+
+    static float sumSquaresFrom(int firstAxis, float[] vector, float[] values, int offset) {
+        float sum = 0;
+        for (int axis = firstAxis; axis < vector.length; axis++) {
+            float difference = vector[axis] - values[offset + axis];
+            sum += difference * difference;
+        }
+        return sum;
     }
 
     @Override

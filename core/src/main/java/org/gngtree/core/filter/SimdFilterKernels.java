@@ -1,6 +1,5 @@
 package org.gngtree.core.filter;
 
-import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -74,14 +73,32 @@ final class SimdFilterKernels implements FilterKernels {
     }
 
     @Override
-    public void addRow(float[] values, int offset, double[] sums) {
-        int axis = 0;
-        for (; axis < DOUBLES.loopBound(sums.length); axis += DOUBLES.length()) {
-            DoubleVector.fromArray(DOUBLES, sums, axis)
-                    .add(loadDoubles(values, offset + axis))
-                    .intoArray(sums, axis);
+    public void addRows(float[] values, int rowCount, double[] sums) {
+        int vectorEnd = DOUBLES.loopBound(sums.length);
+        for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
+            DoubleVector axisSums = DoubleVector.fromArray(DOUBLES, sums, axis);
+            for (int row = 0; row < rowCount; row++) {
+                axisSums = axisSums.add(loadDoubles(values, row * sums.length + axis));
+            }
+            axisSums.intoArray(sums, axis);
         }
-        ScalarFilterKernels.addRowFrom(axis, values, offset, sums);
+        ScalarFilterKernels.addRowsFrom(vectorEnd, values, rowCount, sums);
+    }
+
+    @Override
+    public void estimateRowDistances(float[] vector, float[] values, float[] distances) {
+        int vectorEnd = FLOATS.loopBound(vector.length);
+        for (int row = 0; row < distances.length; row++) {
+            int offset = row * vector.length;
+            FloatVector sums = FloatVector.zero(FLOATS);
+            for (int axis = 0; axis < vectorEnd; axis += FLOATS.length()) {
+                FloatVector differences = FloatVector.fromArray(FLOATS, vector, axis)
+                        .sub(FloatVector.fromArray(FLOATS, values, offset + axis));
+                sums = differences.fma(differences, sums);
+            }
+            distances[row] = sums.reduceLanes(VectorOperators.ADD)
+                    + ScalarFilterKernels.sumSquaresFrom(vectorEnd, vector, values, offset);
+        }
     }
 
     @Override
@@ -89,20 +106,21 @@ final class SimdFilterKernels implements FilterKernels {
             float[] values, int offset, int rowCount, double[] origins, double[] scales, long[] packedCodes) {
         int dimension = origins.length;
         int vectorEnd = DOUBLES.loopBound(dimension);
-        Arrays.fill(packedCodes, 0);
-        for (int row = 0; row < rowCount; row++) {
-            for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
-                loadDoubles(values, offset + row * dimension + axis)
-                        .sub(DoubleVector.fromArray(DOUBLES, origins, axis))
-                        .mul(DoubleVector.fromArray(DOUBLES, scales, axis))
+        for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
+            DoubleVector axisOrigins = DoubleVector.fromArray(DOUBLES, origins, axis);
+            DoubleVector axisScales = DoubleVector.fromArray(DOUBLES, scales, axis);
+            LongVector packed = LongVector.zero(LONGS);
+            for (int row = rowCount - 1; row >= 0; row--) {
+                LongVector codes = loadDoubles(values, offset + row * dimension + axis)
+                        .sub(axisOrigins)
+                        .mul(axisScales)
                         .sub(0.5)
                         .add(DOUBLE_ROUNDING_BIAS)
                         .reinterpretAsLongs()
-                        .and(LeafCodes.CODE_MASK)
-                        .lanewise(VectorOperators.LSHL, row * (long) Byte.SIZE)
-                        .or(LongVector.fromArray(LONGS, packedCodes, axis))
-                        .intoArray(packedCodes, axis);
+                        .and(LeafCodes.CODE_MASK);
+                packed = packed.lanewise(VectorOperators.LSHL, Byte.SIZE).or(codes);
             }
+            packed.intoArray(packedCodes, axis);
         }
         ScalarFilterKernels.packCodesFrom(vectorEnd, values, offset, rowCount, origins, scales, packedCodes);
     }

@@ -35,13 +35,14 @@ public final class GngState {
 
     /** Trains on {@code sample}, which holds at least the node's rows that {@link SampleSelector} selects, in any order. */
     public static Splitter train(TreeParameters parameters, NodeSpec spec, RowBlock sample) {
-        return train(parameters, spec, sample, 0, sample.getRowCount());
+        return train(parameters, spec, sample, RowGroups.createRange(0, sample.getRowCount()), 0, sample.getRowCount());
     }
 
-    /** Like {@link #train(TreeParameters, NodeSpec, RowBlock)}, on {@code rowCount} consecutive rows of a block. */
-    public static Splitter train(TreeParameters parameters, NodeSpec spec, RowBlock rows, int firstRow, int rowCount) {
+    /** Like {@link #train(TreeParameters, NodeSpec, RowBlock)}, on rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]}. */
+    public static Splitter train(
+            TreeParameters parameters, NodeSpec spec, RowBlock rows, int[] rowIndexes, int start, int end) {
         GngState state = start(parameters, spec, rows.getDimension());
-        SampleIndex sample = new SampleIndex(state.schedule, rows.getIds(), firstRow, rowCount);
+        SampleIndex sample = new SampleIndex(state.schedule, rows.getIds(), rowIndexes, start, end);
         while (!state.isFinished()) {
             Round round = state.getRound();
             int[] batch = sample.getBatch(round);

@@ -15,16 +15,21 @@ public final class RowGroups {
 
     /** Puts row {@code firstRow + i} into group {@code groups[i]}, which is below {@code groupCount} or {@link #NO_GROUP}. */
     public static RowGroups sort(int[] groups, int groupCount, int firstRow) {
-        int[] starts = computeStarts(groups, groupCount, 0);
+        return sort(groups, groupCount, createRange(firstRow, groups.length), 0);
+    }
+
+    /** Like {@link #sort(int[], int, int)}, for the rows {@code sourceIndexes[start + i]}. */
+    public static RowGroups sort(int[] groups, int groupCount, int[] sourceIndexes, int start) {
+        int[] starts = computeStarts(groups, groupCount);
         int[] rowIndexes = new int[starts[groupCount]];
-        scatterIndexes(groups, starts.clone(), firstRow, rowIndexes);
+        scatterIndexes(groups, starts.clone(), sourceIndexes, start, rowIndexes);
         return new RowGroups(starts, rowIndexes);
     }
 
-    /** Returns where each group starts if the groups are laid out in order from {@code origin}, and where the last ends. */
-    public static int[] computeStarts(int[] groups, int groupCount, int origin) {
+    /** Returns where each group starts, and where the last ends. */
+    private static int[] computeStarts(int[] groups, int groupCount) {
         int[] starts = countRows(groups, groupCount);
-        starts[0] = origin;
+        starts[0] = 0;
         for (int group = 0; group < groupCount; group++) {
             starts[group + 1] += starts[group];
         }
@@ -40,10 +45,11 @@ public final class RowGroups {
         return counts;
     }
 
-    private static void scatterIndexes(int[] groups, int[] positions, int firstRow, int[] rowIndexes) {
+    private static void scatterIndexes(
+            int[] groups, int[] positions, int[] sourceIndexes, int start, int[] rowIndexes) {
         for (int index = 0; index < groups.length; index++) {
             if (groups[index] != NO_GROUP) {
-                rowIndexes[positions[groups[index]]++] = firstRow + index;
+                rowIndexes[positions[groups[index]]++] = sourceIndexes[start + index];
             }
         }
     }

@@ -6,14 +6,19 @@ import org.gngtree.core.gng.TrainingSchedule.Round;
 final class SampleIndex {
     private final RowGroups slots;
 
-    SampleIndex(TrainingSchedule schedule, long[] ids, int firstRow, int rowCount) {
+    SampleIndex(TrainingSchedule schedule, long[] ids, int[] rowIndexes, int start, int end) {
+        slots = RowGroups.sort(
+                findSlots(schedule, ids, rowIndexes, start, end), schedule.getSampleSlotCount(), rowIndexes, start);
+    }
+
+    private static int[] findSlots(TrainingSchedule schedule, long[] ids, int[] rowIndexes, int start, int end) {
         int slotCount = schedule.getSampleSlotCount();
-        int[] rowSlots = new int[rowCount];
-        for (int index = 0; index < rowCount; index++) {
-            long slot = schedule.getSlot(ids[firstRow + index]);
+        int[] rowSlots = new int[end - start];
+        for (int index = 0; index < rowSlots.length; index++) {
+            long slot = schedule.getSlot(ids[rowIndexes[start + index]]);
             rowSlots[index] = slot < slotCount ? (int) slot : RowGroups.NO_GROUP;
         }
-        slots = RowGroups.sort(rowSlots, slotCount, firstRow);
+        return rowSlots;
     }
 
     /** Returns the row indexes of the batch of {@code round}. */

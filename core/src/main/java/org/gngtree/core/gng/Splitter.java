@@ -60,19 +60,15 @@ public final class Splitter {
 
     /** Sets {@code childIndexes[i]} to the child of row {@code rowIndexes[i]}, for i from {@code start} below {@code end}. */
     public void assignRows(RowBlock rows, int[] rowIndexes, int start, int end, int[] childIndexes) {
-        if (centres == null) {
-            for (int index = start; index < end; index++) {
-                long range = (rows.getIds()[rowIndexes[index]] - minId) / idsPerChild;
-                childIndexes[index] = Math.clamp(range, 0, childCount - 1);
-            }
-            return;
-        }
-        NearestCentreFinder finder = new NearestCentreFinder(centres);
+        Assigner assigner = createAssigner();
         for (int index = start; index < end; index += NearestCentreFinder.BATCH_SIZE) {
             int rowCount = Math.min(NearestCentreFinder.BATCH_SIZE, end - index);
-            finder.matchRows(rows.getValues(), rowIndexes, index, rowCount, false);
-            finder.copyNearestCentres(childIndexes, index, rowCount);
+            assigner.assignBatch(rows, rowIndexes, index, rowCount, childIndexes, index);
         }
+    }
+
+    public Assigner createAssigner() {
+        return new Assigner();
     }
 
     /** Returns the child index of each of {@code rowCount} consecutive rows. */
@@ -128,5 +124,29 @@ public final class Splitter {
 
     public static Splitter fromBytes(byte[] bytes) {
         return readFrom(Buffers.wrap(bytes));
+    }
+
+    /** Applies this splitter to batches of rows. Holds scratch space, so is not thread-safe. */
+    public final class Assigner {
+        private final @Nullable NearestCentreFinder finder = centres == null ? null : new NearestCentreFinder(centres);
+
+        private Assigner() {}
+
+        /**
+         * Sets {@code childIndexes[offset + i]} to the child of row {@code rowIndexes[start + i]}, for at most {@link
+         * NearestCentreFinder#BATCH_SIZE} rows.
+         */
+        public void assignBatch(
+                RowBlock rows, int[] rowIndexes, int start, int rowCount, int[] childIndexes, int offset) {
+            if (finder != null) {
+                finder.matchRows(rows.getValues(), rowIndexes, start, rowCount, false);
+                finder.copyNearestCentres(childIndexes, offset, rowCount);
+                return;
+            }
+            for (int index = 0; index < rowCount; index++) {
+                long range = (rows.getIds()[rowIndexes[start + index]] - minId) / idsPerChild;
+                childIndexes[offset + index] = Math.clamp(range, 0, childCount - 1);
+            }
+        }
     }
 }

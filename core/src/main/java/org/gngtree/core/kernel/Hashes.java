@@ -1,5 +1,7 @@
 package org.gngtree.core.kernel;
 
+import org.gngtree.core.data.RowBlock;
+
 /** Non-cryptographic 64-bit hashes. The tree and its digest depend on their exact values. */
 public final class Hashes {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -12,6 +14,16 @@ public final class Hashes {
         bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
         bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
         return bits ^ (bits >>> 31);
+    }
+
+    /** Returns the wrapping sum of a hash of each (id, row) pair. */
+    public static long sumRows(RowBlock rows) {
+        int dimension = rows.getDimension();
+        long sum = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            sum += combine(hashRow(rows.getValues(), row * dimension, dimension), rows.getIds()[row]);
+        }
+        return sum;
     }
 
     /** Hashes the bits of the row at {@code values[offset]}. A change of any one value changes the result. */

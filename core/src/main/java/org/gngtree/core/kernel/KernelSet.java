@@ -46,7 +46,4 @@ interface KernelSet {
 
     /** See {@link PlanePacking#unpackPlanes}. */
     void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset);
-
-    /** See {@link Kernels#swapRows}. */
-    void swapRows(float[] values, int firstOffset, int secondOffset, int dimension);
 }

@@ -32,7 +32,7 @@ final class KernelWarmUp {
                     values, rowIndexes, 0, 1 + iteration % rowIndexes.length, iteration % 3 == 0);
             Kernels.addResiduals(values, 0, lower, 1, sums);
             Kernels.extendBounds(values, 0, 1 + iteration % rowIndexes.length, lower, upper);
-            Kernels.swapRows(values, 0, DIMENSION, DIMENSION);
+
             sums[0] ^= (int) Hashes.hashRow(values, 0, DIMENSION);
         }
     }

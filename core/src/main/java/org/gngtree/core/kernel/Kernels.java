@@ -1,6 +1,7 @@
 package org.gngtree.core.kernel;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.gngtree.core.data.RowBlock;
 
 /**
  * Selects the SIMD or the scalar kernels once per JVM. Both give the same bits.
@@ -56,9 +57,13 @@ public final class Kernels {
         SELECTED.extendBounds(values, firstRow, rowCount, lower, upper);
     }
 
-    /** Exchanges the rows that start at the two offsets, which are equal or at least {@code dimension} apart. */
-    public static void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
-        SELECTED.swapRows(values, firstOffset, secondOffset, dimension);
+    /** Like {@link RowBlock#addRows(RowBlock, int[], int, int)}, for rows that may not be in the cache. */
+    public static void gatherRows(RowBlock source, int[] rowIndexes, int start, int end, RowBlock destination) {
+        for (int position = start; position < end; position += PREFETCH_ROW_COUNT) {
+            int batchEnd = Math.min(end, position + PREFETCH_ROW_COUNT);
+            prefetchRows(source.getValues(), source.getDimension(), rowIndexes, position, batchEnd);
+            destination.addRows(source, rowIndexes, position, batchEnd);
+        }
     }
 
     /**

@@ -161,17 +161,4 @@ final class ScalarKernels implements KernelSet {
             values[offset + PlanePacking.LAST_PLANE * planeLength + column] = PlanePacking.toValue(lastWord, base);
         }
     }
-
-    @Override
-    public void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
-        swapRowsFrom(0, values, firstOffset, secondOffset, dimension);
-    }
-
-    static void swapRowsFrom(int firstAxis, float[] values, int firstOffset, int secondOffset, int dimension) {
-        for (int axis = firstAxis; axis < dimension; axis++) {
-            float first = values[firstOffset + axis];
-            values[firstOffset + axis] = values[secondOffset + axis];
-            values[secondOffset + axis] = first;
-        }
-    }
 }

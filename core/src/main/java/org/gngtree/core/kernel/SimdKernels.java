@@ -185,12 +185,25 @@ final class SimdKernels implements KernelSet {
     public void extendBounds(float[] values, int firstRow, int rowCount, float[] lower, float[] upper) {
         int dimension = lower.length;
         int vectorEnd = FLOATS.loopBound(dimension);
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
-            for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
-                FloatVector coordinates = FloatVector.fromArray(FLOATS, values, row * dimension + axis);
-                coordinates.min(FloatVector.fromArray(FLOATS, lower, axis)).intoArray(lower, axis);
-                coordinates.max(FloatVector.fromArray(FLOATS, upper, axis)).intoArray(upper, axis);
+        for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
+            // Integer comparisons take one instruction. Among negative floats they are reversed, and unsigned ones put
+            // those last.
+            IntVector lowerBits = FloatVector.fromArray(FLOATS, lower, axis).reinterpretAsInts();
+            IntVector upperBits = FloatVector.fromArray(FLOATS, upper, axis).reinterpretAsInts();
+            IntVector minimum = lowerBits.min(upperBits);
+            IntVector maximum = upperBits;
+            IntVector unsignedMaximum = lowerBits;
+            for (int row = firstRow; row < firstRow + rowCount; row++) {
+                IntVector bits = FloatVector.fromArray(FLOATS, values, row * dimension + axis)
+                        .reinterpretAsInts();
+                minimum = minimum.min(bits);
+                maximum = maximum.max(bits);
+                unsignedMaximum = unsignedMaximum.lanewise(VectorOperators.UMAX, bits);
             }
+            minimum.blend(unsignedMaximum, unsignedMaximum.lt(0))
+                    .reinterpretAsFloats()
+                    .intoArray(lower, axis);
+            maximum.blend(minimum, maximum.lt(0)).reinterpretAsFloats().intoArray(upper, axis);
         }
         ScalarKernels.extendBoundsFrom(vectorEnd, values, firstRow, rowCount, lower, upper);
     }
@@ -279,16 +292,5 @@ final class SimdKernels implements KernelSet {
                     .intoArray(values, offset + PlanePacking.LAST_PLANE * planeLength + column);
         }
         ScalarKernels.unpackPlanesFrom(vectorEnd, words, planeLength, base, values, offset);
-    }
-
-    @Override
-    public void swapRows(float[] values, int firstOffset, int secondOffset, int dimension) {
-        int vectorEnd = FLOATS.loopBound(dimension);
-        for (int axis = 0; axis < vectorEnd; axis += LANE_COUNT) {
-            FloatVector first = FloatVector.fromArray(FLOATS, values, firstOffset + axis);
-            FloatVector.fromArray(FLOATS, values, secondOffset + axis).intoArray(values, firstOffset + axis);
-            first.intoArray(values, secondOffset + axis);
-        }
-        ScalarKernels.swapRowsFrom(vectorEnd, values, firstOffset, secondOffset, dimension);
     }
 }

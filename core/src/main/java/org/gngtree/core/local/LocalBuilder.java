@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.Manifest;
@@ -14,6 +15,7 @@ import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
+import org.gngtree.core.tree.TreeNode;
 import org.gngtree.core.tree.UpperTree;
 
 /**
@@ -53,7 +55,7 @@ public final class LocalBuilder {
                 TaskPool pool = new TaskPool(threadCount)) {
             Kernels.warmUp();
             long startNanos = System.nanoTime();
-            InputScanner input = new InputScanner(source, limits);
+            InputScanner input = new InputScanner(source, limits, pool);
             UpperTree root = UpperTree.createRoot(
                     parameters, source.getDimension(), rowCount, 0, rowCount - 1, limits.subtreeRowLimit());
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
@@ -85,18 +87,28 @@ public final class LocalBuilder {
             ShardWriter writer = new ShardWriter(output, LocalIndex.INSTANCE_ID, tree.getDimension(), labels.length);
             long constructionNanos = loadNanos;
             double squaredError = 0;
+            RowBlock leafRows = new RowBlock(tree.getDimension(), 0);
             for (int index = 0; index < labels.length; index++) {
                 constructionNanos -= System.nanoTime();
                 Subtree subtree = SubtreeBuilder.build(
                         tree.getParameters(), tree.getSpec(labels[index]), subtreeRows.apply(index));
                 constructionNanos += System.nanoTime();
                 writer.writeSubtree(subtree);
-                squaredError += subtree.computeSquaredError();
+                squaredError += computeSquaredError(subtree, leafRows);
             }
             return new ShardResult(writer.writeSummary(), squaredError, constructionNanos, 0);
         });
         return new ShardResult(
                 result.summary(), result.squaredError(), result.constructionNanos(), System.nanoTime() - startNanos);
+    }
+
+    /** Returns the sum over all rows of the squared distance to the mean of the row's leaf. */
+    static double computeSquaredError(Subtree subtree, RowBlock leafRows) {
+        double error = 0;
+        for (TreeNode leaf : subtree.root().getLeaves()) {
+            error += Region.computeSquaredError(subtree.copyRows(leaf, leafRows), leaf.box());
+        }
+        return error;
     }
 
     /** Threads construct and write shards concurrently, so the wall time is divided in the ratio of their own times. */

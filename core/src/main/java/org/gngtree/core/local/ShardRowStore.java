@@ -15,10 +15,11 @@ import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.tree.PartitionedBlock;
 import org.gngtree.core.tree.UpperTree;
 
 /**
- * Collects the rows of each shard's subtrees from one pass over the input. Resident input is only indexed. Other input is
+ * Collects the rows of each shard's subtrees from one pass over the input. Resident input stays in its blocks. Other input is
  * appended to one temporary file per shard: per batch and subtree, an int32 size and an encoded {@link RowBlock}.
  */
 final class ShardRowStore {
@@ -28,10 +29,8 @@ final class ShardRowStore {
     private final Path directory;
 
     private final ThreadBuffers buffers;
-    /** The position of each subtree label in depth-first order, which is its group in {@link GroupedRows}. */
-    private final int[] groups;
 
-    private GroupedRows residentRows = new GroupedRows(List.of());
+    private List<PartitionedBlock> residentRows = List.of();
     private long spillNanos;
 
     ShardRowStore(UpperTree tree, ShardPlan plan, Path directory, ThreadBuffers buffers) {
@@ -39,11 +38,6 @@ final class ShardRowStore {
         this.plan = plan;
         this.directory = directory;
         this.buffers = buffers;
-        this.groups = new int[tree.getLabelCount()];
-        int[] labels = tree.getSubtreeLabels();
-        for (int group = 0; group < labels.length; group++) {
-            groups[labels[group]] = group;
-        }
     }
 
     List<Integer> getShards() {
@@ -56,24 +50,18 @@ final class ShardRowStore {
     }
 
     void addInput(InputScanner input, TaskPool pool) throws IOException {
-        residentRows = input.groupRows(pool, tree.getSubtreeLabels().length, this::findGroups, batch -> {
+        input.scanBatches(tree.getLevels(), batch -> {
+            if (input.isResident()) {
+                residentRows = batch;
+                return;
+            }
             long startNanos = System.nanoTime();
-            List<Path> paths = pool.mapAll(getShards(), shard -> spillShard(batch, shard));
+            pool.mapAll(getShards(), shard -> spillShard(batch, shard));
             spillNanos += System.nanoTime() - startNanos;
-            return paths;
         });
     }
 
-    private int[] findGroups(LabelledBlock block) {
-        int[] labels = block.advanceLabels(tree.getLevels());
-        int[] rowGroups = new int[labels.length];
-        for (int row = 0; row < labels.length; row++) {
-            rowGroups[row] = groups[labels[row]];
-        }
-        return rowGroups;
-    }
-
-    private Path spillShard(GroupedRows batch, int shard) throws IOException {
+    private Path spillShard(List<PartitionedBlock> batch, int shard) throws IOException {
         Path path = getSpillPath(shard);
         try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(
                 Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)))) {
@@ -86,8 +74,16 @@ final class ShardRowStore {
         return path;
     }
 
-    private RowBlock copySubtreeRows(GroupedRows source, int label) {
-        return source.appendGroup(groups[label], buffers.getEmptyBlock(source.countRows(groups[label])));
+    private RowBlock copySubtreeRows(List<PartitionedBlock> blocks, int label) {
+        int rowCount = 0;
+        for (PartitionedBlock block : blocks) {
+            rowCount += block.countRows(label);
+        }
+        RowBlock rows = buffers.getEmptyBlock(rowCount);
+        for (PartitionedBlock block : blocks) {
+            block.appendRows(label, rows);
+        }
+        return rows;
     }
 
     /**

@@ -14,18 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param masks for each code block of the leaf, the rows that equal {@code values}
  */
 public record RepeatedRow(float[] values, long[] masks) {
-    /** Returns the repeated row of {@code rowCount} consecutive rows, by Boyer-Moore majority vote, or null. */
-    static @Nullable RepeatedRow find(RowBlock rows, int firstRow, int rowCount) {
-        int candidate = firstRow;
+    /** Returns the repeated row of a leaf, by Boyer-Moore majority vote, or null. */
+    static @Nullable RepeatedRow find(RowBlock rows) {
+        int rowCount = rows.getRowCount();
+        int candidate = 0;
         int voteCount = 0;
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
+        for (int row = 0; row < rowCount; row++) {
             candidate = voteCount == 0 ? row : candidate;
-            voteCount += areRowsEqual(rows, row, candidate) ? 1 : -1;
+            voteCount += row == candidate || areRowsEqual(rows, row, candidate) ? 1 : -1;
+        }
+        if (voteCount == 0) {
+            return null;
         }
         long[] masks = new long[Math.ceilDiv(rowCount, LeafCodes.BLOCK_ROW_COUNT)];
         int copyCount = 0;
         for (int row = 0; row < rowCount; row++) {
-            if (areRowsEqual(rows, firstRow + row, candidate)) {
+            if (areRowsEqual(rows, row, candidate)) {
                 masks[row / LeafCodes.BLOCK_ROW_COUNT] |= 1L << (row % LeafCodes.BLOCK_ROW_COUNT);
                 copyCount++;
             }

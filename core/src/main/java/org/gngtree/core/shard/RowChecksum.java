@@ -11,16 +11,6 @@ public final class RowChecksum {
     private RowChecksum() {}
 
     public static long sumRows(RowBlock rows) {
-        return sumRows(rows, 0, rows.getRowCount());
-    }
-
-    /** Returns the checksum of {@code rowCount} consecutive rows. */
-    static long sumRows(RowBlock rows, int firstRow, int rowCount) {
-        int dimension = rows.getDimension();
-        long sum = 0;
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
-            sum += Hashes.combine(Hashes.hashRow(rows.getValues(), row * dimension, dimension), rows.getIds()[row]);
-        }
-        return sum;
+        return Hashes.sumRows(rows);
     }
 }

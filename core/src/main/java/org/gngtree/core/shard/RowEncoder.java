@@ -2,6 +2,7 @@ package org.gngtree.core.shard;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.io.FloatCodec;
@@ -15,30 +16,45 @@ final class RowEncoder {
 
     private final SectionWriter writer;
     private final int dimension;
+    private final CellOffsets offsets;
+
     /** The space of a row in {@link #packedRows}. Its last store can extend this far. */
     private final int slotSize;
 
-    private final long[] cells;
     private byte[] packedRows = {};
+    private int maxPackedSize;
 
     RowEncoder(SectionWriter writer, int dimension) {
         this.writer = writer;
         this.dimension = dimension;
+        this.offsets = new CellOffsets(dimension);
         this.slotSize = dimension * Float.BYTES + Long.BYTES;
-        this.cells = new long[dimension * LeafCodes.CELL_COUNT];
     }
 
-    /** Writes a record section for {@code leaf}, whose codes start at {@code codes[codeOffset]}. Returns the record size. */
-    int writeRows(RowBlock rows, ShardNode leaf, byte[] codes, int codeOffset) throws IOException {
+    /** Returns the consumer that packs {@code rows}, which must receive all their codes before {@link #writeRows}. */
+    LeafCodes.GroupConsumer startLeaf(RowBlock rows, Hyperbox box) {
+        int size = Math.multiplyExact(rows.getRowCount(), slotSize);
+        if (packedRows.length < size) {
+            packedRows = new byte[size];
+        }
+        Arrays.fill(packedRows, 0, size, (byte) 0);
+        maxPackedSize = 0;
+        return (firstRow, rowCount, packedCodes) -> {
+            offsets.locateCells(box, packedCodes, rowCount);
+            packGroup(rows.getValues(), firstRow, rowCount);
+        };
+    }
+
+    /** Writes a record section for {@code leaf}, and returns the record size. */
+    int writeRows(RowBlock rows, ShardNode leaf) throws IOException {
         int rawSize = dimension * Float.BYTES;
-        int valueSize = Math.min(rawSize, packRows(rows, leaf, codes, codeOffset));
+        int valueSize = Math.min(rawSize, maxPackedSize);
         int idSize = RowFormat.getIdSize(leaf);
-        writer.writeRecords(idSize + valueSize, leaf.rowCount(), (index, bytes, offset) -> {
-            int row = leaf.firstRow() + index;
+        writer.writeRecords(idSize + valueSize, leaf.rowCount(), (row, bytes, offset) -> {
             // The values overwrite the unused bytes of the id, or else the next record or checksum does.
-            RowFormat.LONGS.set(bytes, offset, rows.getIds()[row] - leaf.minId());
+            Buffers.LONGS.set(bytes, offset, rows.getIds()[row] - leaf.minId());
             if (valueSize < rawSize) {
-                System.arraycopy(packedRows, index * slotSize, bytes, offset + idSize, valueSize);
+                System.arraycopy(packedRows, row * slotSize, bytes, offset + idSize, valueSize);
             } else {
                 FloatCodec.encodeFloats(rows.getValues(), row * dimension, bytes, offset + idSize, dimension);
             }
@@ -46,55 +62,30 @@ final class RowEncoder {
         return idSize + valueSize;
     }
 
-    /** Fills {@link #packedRows} and returns the size of the largest row. */
-    private int packRows(RowBlock rows, ShardNode leaf, byte[] codes, int codeOffset) {
-        int size = Math.multiplyExact(leaf.rowCount(), slotSize);
-        if (packedRows.length < size) {
-            packedRows = new byte[size];
-        }
-        Arrays.fill(packedRows, 0, size, (byte) 0);
-        describeCells(leaf.region().box());
-        int maxSize = 0;
-        for (int index = 0; index < leaf.rowCount(); index++) {
-            maxSize = Math.max(
-                    maxSize,
-                    packRow(
-                            rows.getValues(),
-                            (leaf.firstRow() + index) * dimension,
-                            codes,
-                            codeOffset + LeafCodes.locateRow(index, dimension),
-                            LeafCodes.getStride(index, leaf.rowCount()),
-                            index * slotSize));
-        }
-        return maxSize;
-    }
-
-    private void describeCells(Hyperbox box) {
-        for (int cell = 0; cell < cells.length; cell++) {
-            int axis = cell >>> LeafCodes.CODE_BITS;
-            cells[cell] = RowFormat.describeCell(box.lower()[axis], box.upper()[axis], cell & LeafCodes.CODE_MASK);
+    private void packGroup(float[] values, int firstRow, int rowCount) {
+        for (int groupRow = 0; groupRow < rowCount; groupRow++) {
+            int row = firstRow + groupRow;
+            int size = offsets.computePairs(values, row * dimension, groupRow)
+                    ? joinPairs(offsets.getPairBits(), offsets.getPairBitCounts(), packedRows, row * slotSize)
+                    : UNPACKABLE;
+            maxPackedSize = Math.max(maxPackedSize, size);
         }
     }
 
-    /** Appends each value's offset to a little-endian bit stream at {@code packedRows[start]}, and returns its size. */
-    private int packRow(float[] values, int valueOffset, byte[] codes, int codeOffset, int codeStride, int start) {
-        byte[] destination = packedRows;
-        int position = start;
-        long pendingBits = 0;
-        int pendingCount = 0;
-        long excessBits = 0;
-        for (int axis = 0; axis < dimension; axis++) {
-            long cell = cells[axis * LeafCodes.CELL_COUNT + LeafCodes.getCode(codes, codeOffset, codeStride, axis)];
-            long offset = Integer.toUnsignedLong(
-                    Float.floatToRawIntBits(values[valueOffset + axis]) - RowFormat.getFirstBits(cell));
-            excessBits |= offset >>> RowFormat.getBitCount(cell);
-            pendingBits |= offset << pendingCount;
-            pendingCount += RowFormat.getBitCount(cell);
-            RowFormat.LONGS.set(destination, position, pendingBits);
-            position += pendingCount >>> 3;
-            pendingBits >>>= pendingCount & -Byte.SIZE;
-            pendingCount &= Byte.SIZE - 1;
+    /** Concatenates bit strings of up to 64 bits, least significant bit first, at {@code destination[start]}. Returns the size. */
+    private static int joinPairs(long[] pairBits, long[] pairBitCounts, byte[] destination, int start) {
+        long word = 0;
+        int bitCount = 0;
+        for (int pair = 0; pair < pairBits.length; pair++) {
+            // Shifts use the low six bits of their distance.
+            word |= pairBits[pair] << bitCount;
+            Buffers.LONGS.set(destination, start + (bitCount >>> 6) * Long.BYTES, word);
+            int nextBitCount = bitCount + (int) pairBitCounts[pair];
+            long sameWordMask = ((nextBitCount ^ bitCount) >>> 6 & 1) - 1L;
+            word = (word & sameWordMask) | (pairBits[pair] >>> 1 >>> ~bitCount);
+            bitCount = nextBitCount;
         }
-        return excessBits == 0 ? position - start + Integer.signum(pendingCount) : UNPACKABLE;
+        Buffers.LONGS.set(destination, start + (bitCount >>> 6) * Long.BYTES, word);
+        return Math.ceilDiv(bitCount, Byte.SIZE);
     }
 }

@@ -1,8 +1,7 @@
 package org.gngtree.core.shard;
 
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.LeafCodes;
 
 /**
@@ -14,10 +13,10 @@ import org.gngtree.core.filter.LeafCodes;
  * about 21 instead of 32. A leaf's records are packed if and only if they are smaller than raw ones.
  */
 final class RowFormat {
-    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONGS = Buffers.LONGS;
 
     /** Widens a cell by this fraction of the box, four times the distance from a boundary of the codes' grid. */
-    private static final double CELL_MARGIN = 0x1p-22;
+    static final double CELL_MARGIN = 0x1p-22;
 
     private RowFormat() {}
 

@@ -7,10 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
-import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.ProjectedCodes;
-import org.gngtree.core.filter.Projection;
-import org.gngtree.core.filter.ProjectionTrainer;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
@@ -70,7 +67,7 @@ public final class ShardWriter {
         writer.writeFrame(root.toBytes());
         writer.writeFrame(encoder.getRecordSizes());
         writer.writeBytes(encoder.getCodes());
-        writer.writeFrame(encodeProjectedCodes(root, subtree.rows()));
+        writer.writeFrame(encoder.getProjectedCodes());
         ByteArrayOutputStream splitters = new ByteArrayOutputStream();
         appendSplitters(subtree.root(), splitters);
         writer.writeFrame(splitters.toByteArray());
@@ -88,11 +85,6 @@ public final class ShardWriter {
 
     static FileHeader createHeader(String instanceId) {
         return new FileHeader(FORMAT_NAME, VERSION_PACKED_ROWS, instanceId);
-    }
-
-    private static byte[] encodeProjectedCodes(ShardNode root, RowBlock rows) {
-        Projection projection = ProjectionTrainer.trainProjection(rows, root.region());
-        return projection == null ? new byte[0] : ProjectedCodes.encodeLeaves(projection, rows, root.listLeafStarts());
     }
 
     private static void appendSplitters(TreeNode node, ByteArrayOutputStream output) {

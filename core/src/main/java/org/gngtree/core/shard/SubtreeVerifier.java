@@ -119,11 +119,11 @@ final class SubtreeVerifier {
         if (projectedCodes != null && !projectedCodes.matchesLeaf(leafIndex++, leafRows)) {
             reporter.accept("the projected codes of leaf " + path + " differ from its rows");
         }
-        if (!Objects.equals(leaf.repeatedRow(), RepeatedRow.find(leafRows, 0, rowCount))) {
+        if (!Objects.equals(leaf.repeatedRow(), RepeatedRow.find(leafRows))) {
             reporter.accept("the repeated row of leaf " + path + " differs from its rows");
         }
         rowChecksum += RowChecksum.sumRows(leafRows);
-        return TreeHash.hashLeaf(leafRows, 0, rowCount, leaf.region().box());
+        return TreeHash.hashLeaf(leafRows, leaf.region().box());
     }
 
     private void readLeafRows(ShardNode leaf, LeafRows rows) throws IOException {
@@ -147,7 +147,7 @@ final class SubtreeVerifier {
         if (!inBox) {
             reporter.accept("leaf %s has a row outside the box of %s".formatted(path, bounds.owner));
         }
-        if (!(region.extendBall(leafRows, 0, leafRows.getRowCount()).radius() <= region.radius())) {
+        if (!(region.extendBall(leafRows).radius() <= region.radius())) {
             reporter.accept("leaf %s has a row outside the ball of %s".formatted(path, bounds.owner));
         }
         if (leafRows.getIds()[0] < bounds.minId || leafRows.getIds()[leafRows.getRowCount() - 1] > bounds.maxId) {
@@ -173,7 +173,7 @@ final class SubtreeVerifier {
 
     private void checkCodes(ShardNode leaf, StoredSubtree.CodeSlice actual, String path) {
         byte[] expected = new byte[leaf.rowCount() * LeafCodes.getBytesPerRow(leafRows.getDimension())];
-        LeafCodes.encodeRows(leafRows, 0, leaf.rowCount(), leaf.region().box(), expected, 0);
+        LeafCodes.encodeRows(leafRows, leaf.region().box(), expected, 0);
         if (!Arrays.equals(
                 actual.codes(), actual.offset(), actual.offset() + expected.length, expected, 0, expected.length)) {
             reporter.accept("the codes of leaf " + path + " differ from its rows");

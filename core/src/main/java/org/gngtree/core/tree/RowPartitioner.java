@@ -1,110 +1,112 @@
 package org.gngtree.core.tree;
 
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.gng.NodeSpec;
-import org.gngtree.core.gng.RowGroups;
-import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.kernel.NearestCentreFinder;
 
-/** Reorders consecutive rows of one block in place. Holds scratch space, so is not thread-safe. */
+/**
+ * Assigns the rows of a tree node to its children and regroups them in place, in one pass. Holds about 256 KB of scratch
+ * space, so is not thread-safe.
+ *
+ * <p>A node is a range of {@code rowOrder}, which lists ascending indexes of the block. Each assigned row is copied to its
+ * child's page, and a full page overwrites rows that have already been read and are still in the cache. A child thus ends
+ * up as a list of long runs, which the next pass reads about as fast as sequential memory. The rows of a child keep their
+ * order.
+ */
 final class RowPartitioner {
-    private static final int RADIX_BITS = 8;
-    private static final int RADIX = 1 << RADIX_BITS;
+    private static final int PAGE_BYTES = 8192;
 
-    private final int dimension;
-    private final float[] values;
-    private final long[] ids;
+    private final RowBlock rows;
+    private final int[] rowOrder;
+    private final int pageRowCount;
 
-    private final float[] carriedValues;
+    /** One page per child. */
+    private final RowBlock pages;
 
-    RowPartitioner(RowBlock rows) {
-        this.dimension = rows.getDimension();
-        this.values = rows.getValues();
-        this.ids = rows.getIds();
-        this.carriedValues = new float[dimension];
+    private final int[] pendingRowCounts = new int[Splitter.MAX_CHILD_COUNT];
+    private final int[] batchChildren = new int[NearestCentreFinder.BATCH_SIZE];
+
+    /** The child of each full page of the current node, in the order in which they were written. */
+    private final int[] pageChildren;
+
+    private int fullPageCount;
+
+    RowPartitioner(RowBlock rows, int[] rowOrder) {
+        this.rows = rows;
+        this.rowOrder = rowOrder;
+        int maxPageRowCount = Math.ceilDiv(PAGE_BYTES, rows.getDimension() * Float.BYTES);
+        this.pageRowCount = Math.clamp(rowOrder.length / Splitter.MAX_CHILD_COUNT, 1, maxPageRowCount);
+        this.pages = new RowBlock(rows.getDimension(), pageRowCount * Splitter.MAX_CHILD_COUNT);
+        this.pageChildren = new int[rowOrder.length / pageRowCount];
     }
 
     /**
-     * Sorts the rows from {@code firstRow} by {@code groups}, which holds one group per row and is overwritten. This is an
-     * American flag sort: unstable, with one swap per row and sequential access within each group.
+     * Splits the node from {@code rowOrder[start]} to {@code rowOrder[end - 1]}.
      *
-     * @return the first row of each group, followed by the end of the last group
+     * @return the position in {@code rowOrder} of each child, followed by {@code end}
      */
-    int[] partition(int firstRow, int[] groups, int groupCount) {
-        int[] starts = RowGroups.computeStarts(groups, groupCount, firstRow);
-        int[] heads = starts.clone();
-        for (int misplacedCount = groups.length; misplacedCount > 0; ) {
-            for (int group = 0; group < groupCount; group++) {
-                misplacedCount -= starts[group + 1] - heads[group];
-                swapToHeads(heads[group], starts[group + 1], heads, groups, firstRow);
+    int[] partition(Splitter splitter, int start, int end) {
+        fullPageCount = 0;
+        Splitter.Assigner assigner = splitter.createAssigner();
+        for (int position = start; position < end; position += batchChildren.length) {
+            int rowCount = Math.min(batchChildren.length, end - position);
+            assigner.assignBatch(rows, rowOrder, position, rowCount, batchChildren, 0);
+            moveBatch(position, rowCount, start);
+        }
+        int[] childStarts = computeChildStarts(splitter.getChildCount(), start);
+        groupPages(childStarts, start, end);
+        return childStarts;
+    }
+
+    private void moveBatch(int position, int rowCount, int nodeStart) {
+        for (int index = 0; index < rowCount; index++) {
+            int child = batchChildren[index];
+            pages.copyRows(rows, rowOrder[position + index], child * pageRowCount + pendingRowCounts[child]++, 1);
+            if (pendingRowCounts[child] == pageRowCount) {
+                writePage(child, nodeStart + fullPageCount * pageRowCount);
+                pageChildren[fullPageCount++] = child;
             }
         }
-        return starts;
     }
 
-    /**
-     * Swaps each row of a range with the head of its group, where it stays. The displaced row waits for the next pass, so
-     * that consecutive swaps are independent and their cache misses overlap.
-     */
-    private void swapToHeads(int startRow, int endRow, int[] heads, int[] groups, int firstRow) {
-        for (int row = startRow; row < endRow; row++) {
-            int target = heads[groups[row - firstRow]]++;
-            groups[row - firstRow] = groups[target - firstRow];
-            swapRows(row, target);
+    /** Moves the pending rows of {@code child} to the indexes from {@code rowOrder[position]} on. */
+    private void writePage(int child, int position) {
+        int end = position + pendingRowCounts[child];
+        for (int start = position; start < end; ) {
+            int runLength = RowBlock.measureRun(rowOrder, start, end);
+            rows.copyRows(pages, child * pageRowCount + start - position, rowOrder[start], runLength);
+            start += runLength;
         }
+        pendingRowCounts[child] = 0;
     }
 
-    private void swapRows(int first, int second) {
-        Kernels.swapRows(values, first * dimension, second * dimension, dimension);
-        long firstId = ids[first];
-        ids[first] = ids[second];
-        ids[second] = firstId;
-    }
-
-    /** Sorts the {@code spec.rowCount()} rows from {@code firstRow} by id, with a radix sort of their indexes. */
-    void sortById(int firstRow, NodeSpec spec) {
-        int rowCount = (int) spec.rowCount();
-        int[] order = RowGroups.createRange(firstRow, rowCount);
-        int[] digits = new int[rowCount];
-        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(spec.maxId() - spec.minId());
-        for (int shift = 0; shift < bitCount; shift += RADIX_BITS) {
-            extractDigits(order, spec.minId(), shift, digits);
-            order = selectEntries(order, RowGroups.sort(digits, RADIX, 0).getRowIndexes());
+    private int[] computeChildStarts(int childCount, int start) {
+        int[] childStarts = new int[childCount + 1];
+        for (int page = 0; page < fullPageCount; page++) {
+            childStarts[pageChildren[page] + 1] += pageRowCount;
         }
-        permute(firstRow, order);
+        childStarts[0] = start;
+        for (int child = 0; child < childCount; child++) {
+            childStarts[child + 1] += childStarts[child] + pendingRowCounts[child];
+        }
+        return childStarts;
     }
 
-    private void extractDigits(int[] order, long minId, int shift, int[] digits) {
-        for (int index = 0; index < order.length; index++) {
-            digits[index] = (int) ((ids[order[index]] - minId) >>> shift) & (RADIX - 1);
+    /** Writes the partial pages after the full ones, and sorts the node's range of {@link #rowOrder} by child. */
+    private void groupPages(int[] childStarts, int start, int end) {
+        int[] grouped = new int[end - start];
+        int[] heads = childStarts.clone();
+        int position = start;
+        for (int page = 0; page < fullPageCount; page++, position += pageRowCount) {
+            System.arraycopy(rowOrder, position, grouped, heads[pageChildren[page]] - start, pageRowCount);
+            heads[pageChildren[page]] += pageRowCount;
         }
-    }
-
-    /** Replaces each of {@code indexes} with the entry at that index, and returns the array. */
-    private static int[] selectEntries(int[] entries, int[] indexes) {
-        for (int position = 0; position < indexes.length; position++) {
-            indexes[position] = entries[indexes[position]];
+        for (int child = 0; child < childStarts.length - 1; child++) {
+            int rowCount = pendingRowCounts[child];
+            writePage(child, position);
+            System.arraycopy(rowOrder, position, grouped, heads[child] - start, rowCount);
+            position += rowCount;
         }
-        return indexes;
-    }
-
-    /** Moves row {@code sources[i]} to {@code firstRow + i} by following cycles, and overwrites {@code sources}. */
-    private void permute(int firstRow, int[] sources) {
-        for (int start = firstRow; start < firstRow + sources.length; start++) {
-            if (sources[start - firstRow] == start) {
-                continue;
-            }
-            System.arraycopy(values, start * dimension, carriedValues, 0, dimension);
-            long carriedId = ids[start];
-            int target = start;
-            for (int source = sources[target - firstRow]; source != start; source = sources[target - firstRow]) {
-                System.arraycopy(values, source * dimension, values, target * dimension, dimension);
-                ids[target] = ids[source];
-                sources[target - firstRow] = target;
-                target = source;
-            }
-            System.arraycopy(carriedValues, 0, values, target * dimension, dimension);
-            ids[target] = carriedId;
-            sources[target - firstRow] = target;
-        }
+        System.arraycopy(grouped, 0, rowOrder, start, grouped.length);
     }
 }

@@ -5,8 +5,10 @@ import java.util.List;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.kernel.Kernels;
 
 /**
  * Builds the tree below one node from all of its rows, on the calling thread. The rows are partitioned in place, so
@@ -15,12 +17,16 @@ import org.gngtree.core.gng.TreeParameters;
 public final class SubtreeBuilder {
     private final TreeParameters parameters;
     private final RowBlock rows;
+    private final int[] rowOrder;
     private final RowPartitioner partitioner;
+    private final RowBlock leafRows;
 
     private SubtreeBuilder(TreeParameters parameters, RowBlock rows) {
         this.parameters = parameters;
         this.rows = rows;
-        this.partitioner = new RowPartitioner(rows);
+        this.rowOrder = RowGroups.createRange(0, rows.getRowCount());
+        this.partitioner = new RowPartitioner(rows, rowOrder);
+        this.leafRows = new RowBlock(rows.getDimension(), Math.min(rows.getRowCount(), parameters.leafSize()));
     }
 
     /**
@@ -41,7 +47,7 @@ public final class SubtreeBuilder {
             throw new IllegalArgumentException("row ids span " + range.minId() + " to " + range.maxId() + ", expected "
                     + spec.minId() + " to " + spec.maxId());
         }
-        return new Subtree(builder.buildNode(0, spec, 0), rows);
+        return new Subtree(builder.buildNode(0, spec, 0), rows, builder.rowOrder);
     }
 
     private TreeNode buildNode(int childIndex, NodeSpec spec, int firstRow) {
@@ -49,9 +55,8 @@ public final class SubtreeBuilder {
         if (rowCount <= parameters.leafSize() || spec.minId() == spec.maxId()) {
             return buildLeaf(childIndex, spec, firstRow);
         }
-        Splitter splitter = GngState.train(parameters, spec, rows, firstRow, rowCount);
-        int[] starts = partitioner.partition(
-                firstRow, splitter.assignRows(rows, firstRow, rowCount), splitter.getChildCount());
+        Splitter splitter = GngState.train(parameters, spec, rows, rowOrder, firstRow, firstRow + rowCount);
+        int[] starts = partitioner.partition(splitter, firstRow, firstRow + rowCount);
         List<TreeNode> children = new ArrayList<>();
         for (int child = 0; child < splitter.getChildCount(); child++) {
             if (starts[child] < starts[child + 1]) {
@@ -65,15 +70,10 @@ public final class SubtreeBuilder {
     }
 
     private TreeNode buildLeaf(int childIndex, NodeSpec spec, int firstRow) {
-        int rowCount = (int) spec.rowCount();
-        partitioner.sortById(firstRow, spec);
-        long[] ids = rows.getIds();
-        for (int row = firstRow + 1; row < firstRow + rowCount; row++) {
-            if (ids[row] == ids[row - 1]) {
-                throw new IllegalArgumentException("row id " + ids[row] + " occurs more than once");
-            }
-        }
-        return TreeNode.createLeaf(childIndex, rows, firstRow, rowCount);
+        IdSorter.sortById(rows.getIds(), rowOrder, firstRow, spec);
+        leafRows.clear();
+        Kernels.gatherRows(rows, rowOrder, firstRow, firstRow + (int) spec.rowCount(), leafRows);
+        return TreeNode.createLeaf(childIndex, firstRow, leafRows);
     }
 
     private IdRange findIdRange(int startRow, int endRow) {
@@ -81,8 +81,8 @@ public final class SubtreeBuilder {
         long minId = Long.MAX_VALUE;
         long maxId = Long.MIN_VALUE;
         for (int row = startRow; row < endRow; row++) {
-            minId = Math.min(minId, ids[row]);
-            maxId = Math.max(maxId, ids[row]);
+            minId = Math.min(minId, ids[rowOrder[row]]);
+            maxId = Math.max(maxId, ids[rowOrder[row]]);
         }
         return new IdRange(minId, maxId);
     }

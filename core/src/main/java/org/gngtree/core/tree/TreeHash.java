@@ -1,5 +1,6 @@
 package org.gngtree.core.tree;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.gngtree.core.data.Buffers;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The SHA-256 Merkle hash of the logical tree. The root's hash is the tree digest. Upper nodes and subtree nodes use the
  * same functions, so the digest does not depend on where the upper tree ends.
  *
- * <p>An inner node's box is the union of its leaves' boxes, so the leaves' hashes cover it. A row enters through a 64-bit
+ * <p>An inner node's box is the union of its leaves' boxes, so the leaves' hashes cover it. Its rows and ids enter through a 64-bit
  * non-cryptographic hash: the digest identifies a tree and detects faults, but does not authenticate its rows.
  */
 public final class TreeHash {
@@ -29,22 +30,14 @@ public final class TreeHash {
         return createDigest(TAG_EMPTY).digest();
     }
 
-    /**
-     * Hashes int32 dimension, the float32 bounds of {@code box}, then int64 id and int64 row hash of each row, all
-     * little-endian. The rows must be in id order.
-     */
-    public static byte[] hashLeaf(RowBlock rows, int firstRow, int rowCount, Hyperbox box) {
-        int dimension = rows.getDimension();
-        int size = Integer.BYTES + 2 * dimension * Float.BYTES + 2 * rowCount * Long.BYTES;
-        return createDigest(TAG_LEAF).digest(Buffers.encode(size, buffer -> {
-            buffer.putInt(dimension);
-            Buffers.putFloats(buffer, box.lower());
-            Buffers.putFloats(buffer, box.upper());
-            for (int row = firstRow; row < firstRow + rowCount; row++) {
-                buffer.putLong(rows.getIds()[row])
-                        .putLong(Hashes.hashRow(rows.getValues(), row * dimension, dimension));
-            }
-        }));
+    /** Hashes int32 dimension, int32 row count, the int64 {@link Hashes#sumRows} and the float32 bounds of {@code box}, all little-endian. */
+    public static byte[] hashLeaf(RowBlock rows, Hyperbox box) {
+        byte[] bytes = new byte[2 * Integer.BYTES + Long.BYTES + 2 * rows.getDimension() * Float.BYTES];
+        ByteBuffer buffer = Buffers.wrap(bytes);
+        buffer.putInt(rows.getDimension()).putInt(rows.getRowCount()).putLong(Hashes.sumRows(rows));
+        Buffers.putFloats(buffer, box.lower());
+        Buffers.putFloats(buffer, box.upper());
+        return createDigest(TAG_LEAF).digest(bytes);
     }
 
     /**

@@ -1,12 +1,13 @@
 package org.gngtree.core.tree;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A non-empty node of a {@link Subtree}. Its rows are consecutive in the subtree's row block.
+ * A non-empty node of a {@link Subtree}. Its rows are consecutive in the subtree's row order.
  *
  * @param childIndex the index that the parent's splitter assigns to this node's rows; 0 for the root of a subtree
  * @param box the smallest hyperbox that contains the rows
@@ -23,11 +24,18 @@ public record TreeNode(
         @Nullable Splitter splitter,
         List<TreeNode> children) {
 
-    /** Creates a leaf of consecutive rows, which must be in id order. */
+    /** Creates a leaf of consecutive rows of a block that is in leaf order. They must be in id order. */
     public static TreeNode createLeaf(int childIndex, RowBlock rows, int firstRow, int rowCount) {
-        Hyperbox box = Hyperbox.ofRows(rows, firstRow, rowCount);
-        byte[] hash = TreeHash.hashLeaf(rows, firstRow, rowCount, box);
-        return new TreeNode(childIndex, firstRow, rowCount, box, hash, null, List.of());
+        RowBlock leafRows = new RowBlock(rows.getDimension(), rowCount);
+        leafRows.copyRows(rows, firstRow, leafRows.reserveRows(rowCount), rowCount);
+        return createLeaf(childIndex, firstRow, leafRows);
+    }
+
+    /** Creates a leaf of all {@code leafRows}, which must be in id order. */
+    static TreeNode createLeaf(int childIndex, int firstRow, RowBlock leafRows) {
+        int rowCount = leafRows.getRowCount();
+        Hyperbox box = Hyperbox.ofRows(leafRows, 0, rowCount);
+        return new TreeNode(childIndex, firstRow, rowCount, box, TreeHash.hashLeaf(leafRows, box), null, List.of());
     }
 
     /** Creates the parent of {@code children}, which has at least one element. */
@@ -51,8 +59,17 @@ public record TreeNode(
 
     /** Returns the leaves at or below this node in row order. */
     public List<TreeNode> getLeaves() {
-        return isLeaf()
-                ? List.of(this)
-                : children.stream().flatMap(child -> child.getLeaves().stream()).toList();
+        List<TreeNode> leaves = new ArrayList<>();
+        collectLeaves(leaves);
+        return leaves;
+    }
+
+    private void collectLeaves(List<TreeNode> leaves) {
+        if (isLeaf()) {
+            leaves.add(this);
+        }
+        for (TreeNode child : children) {
+            child.collectLeaves(leaves);
+        }
     }
 }

@@ -71,7 +71,6 @@ class SimdKernelsTest {
         for (int row = 0; row < ROW_COUNT; row++) {
             kernels.addResiduals(values, row * dimension, centre, Math.scalb(1f, 6 * row - 110), sums);
             hashes[row] = kernels.hashRow(values, row * dimension, dimension);
-            kernels.swapRows(values, row * dimension, row / 2 * dimension, dimension);
         }
         float[] lower = centre.clone();
         float[] upper = centre.clone();
@@ -121,7 +120,8 @@ class SimdKernelsTest {
                 hashes.add(Hashes.hashRow(changed, 0, row.length));
             }
             float[] swapped = row.clone();
-            scalar.swapRows(swapped, axis, (axis + 1) % row.length, 1);
+            swapped[axis] = row[(axis + 1) % row.length];
+            swapped[(axis + 1) % row.length] = row[axis];
             hashes.add(Hashes.hashRow(swapped, 0, row.length));
         }
         assertThat(hashes).doesNotHaveDuplicates();

@@ -65,7 +65,9 @@ class LocalBuilderTest {
         assertThat(result.rowCount()).isEqualTo(rows.getRowCount());
         assertThat(result.leafCount()).isEqualTo(expected.root().getLeaves().size());
         assertThat(result.meanSquaredDistance() * rows.getRowCount())
-                .isCloseTo(expected.computeSquaredError(), withinPercentage(1e-6));
+                .isCloseTo(
+                        LocalBuilder.computeSquaredError(expected, new RowBlock(rows.getDimension(), 0)),
+                        withinPercentage(1e-6));
         assertThat(result.constructionSeconds()).isPositive();
         try (LocalIndex index = LocalIndex.open(output)) {
             Manifest manifest = index.getManifest();
@@ -82,9 +84,9 @@ class LocalBuilderTest {
 
     @Test
     void meanSquaredDistanceIsMeasuredToTheLeafMean() throws IOException {
-        RowBlock rows = RowBlock.wrap(2, 0, new float[] {1e7f, 1, 1e7f + 4, 3});
+        RowBlock rows = RowBlock.wrap(2, 0, new float[] {1e7f, 1, 1e7f + 3, 3});
         assertThat(buildIndex(new ArraySource(rows), directory).meanSquaredDistance())
-                .isEqualTo(5);
+                .isEqualTo(3.25);
     }
 
     @Test

@@ -11,11 +11,13 @@ import org.gngtree.core.filter.BallFilter;
 import org.gngtree.core.filter.BoxFilter;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.filter.LeafFilter;
+import org.gngtree.core.filter.ProjectedCodeEncoder;
 import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.filter.ProjectedFilter;
 import org.gngtree.core.filter.Projection;
 import org.gngtree.core.filter.ProjectionTrainer;
 import org.gngtree.core.filter.Region;
+import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.tree.Hyperbox;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,9 +52,9 @@ class FilterSoundnessTest {
             RowBlock rows =
                     generateRows(random, kind, random.nextInt(1, LeafCodes.BLOCK_ROW_COUNT + 1), dimension, 150);
             int rowCount = rows.getRowCount();
-            Region region = Region.encloseRows(rows, 0, rowCount, Hyperbox.ofRows(rows, 0, rowCount));
+            Region region = Region.encloseRows(rows, Hyperbox.ofRows(rows, 0, rowCount));
             byte[] codes = LeafCodes.allocateCodes(rowCount * LeafCodes.getBytesPerRow(dimension));
-            LeafCodes.encodeRows(rows, 0, rowCount, region.box(), codes, 0);
+            LeafCodes.encodeRows(rows, region.box(), codes, 0);
             QueryGenerator generator = new QueryGenerator(random, kind, rows);
             for (int trial = 0; trial < 4; trial++) {
                 checkBall(rows, region, codes, generator.generateVector());
@@ -68,7 +70,7 @@ class FilterSoundnessTest {
             int rowCount = random.nextInt(128, 200);
             int dimension = PROJECTED_DIMENSIONS[random.nextInt(PROJECTED_DIMENSIONS.length)];
             RowBlock rows = generateRows(random, kind, rowCount, dimension, random.nextBoolean() ? 45 : 150);
-            Region region = Region.encloseRows(rows, 0, rowCount, Hyperbox.ofRows(rows, 0, rowCount));
+            Region region = Region.encloseRows(rows, Hyperbox.ofRows(rows, 0, rowCount));
             Projection projection = ProjectionTrainer.trainProjection(rows, region);
             if (projection == null) {
                 continue;
@@ -81,8 +83,13 @@ class FilterSoundnessTest {
                                     row -> row + (random.nextInt(8) > 0 ? 1 : random.nextInt(1, 101))),
                             IntStream.of(rowCount))
                     .toArray();
-            ProjectedCodes codes =
-                    new ProjectedCodes(ProjectedCodes.encodeLeaves(projection, rows, leafStarts), region, leafStarts);
+            ProjectedCodeEncoder encoder = new ProjectedCodeEncoder(projection, rowCount, leafStarts.length - 1);
+            for (int leaf = 0; leaf < leafStarts.length - 1; leaf++) {
+                RowBlock leafRows = new RowBlock(dimension, 0);
+                leafRows.addRows(rows, RowGroups.createRange(0, rowCount), leafStarts[leaf], leafStarts[leaf + 1]);
+                encoder.addLeaf(leafRows);
+            }
+            ProjectedCodes codes = new ProjectedCodes(encoder.toBytes(), region, leafStarts);
             QueryGenerator generator = new QueryGenerator(random, kind, rows);
             for (int trial = 0; trial < 4; trial++) {
                 checkProjectedBall(rows, region, codes, generator.generateVector());
@@ -128,7 +135,7 @@ class FilterSoundnessTest {
 
     private static void checkBall(RowBlock rows, Region region, byte[] codes, float[] vector) {
         LeafFilter filter = new BallFilter(vector);
-        Region recentred = new Region(region.box(), vector, 0).extendBall(rows, 0, rows.getRowCount());
+        Region recentred = new Region(region.box(), vector, 0).extendBall(rows);
         assertThat(region.computeEnclosingRadius(vector)).isGreaterThanOrEqualTo(recentred.radius());
         double lowerBound = region.computeLowerBound(vector, region.estimateCentreDistance(vector));
         for (int row = 0; row < rows.getRowCount(); row++) {

@@ -72,8 +72,7 @@ class ChunkFileTest {
         IntStream.range(0, 100).forEach(row -> reversed.addRow(rows, 99 - row));
         long expected = RowChecksum.sumRows(rows);
         assertThat(RowChecksum.sumRows(reversed)).isEqualTo(expected);
-        assertThat(RowChecksum.sumRows(rows, 0, 30) + RowChecksum.sumRows(rows, 30, 70))
-                .isEqualTo(expected);
+        assertThat(sumRange(rows, 0, 30) + sumRange(rows, 30, 70)).isEqualTo(expected);
 
         reversed.getIds()[0] = 98;
         reversed.getIds()[1] = 99;
@@ -98,5 +97,11 @@ class ChunkFileTest {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         ChunkFile.write(output, instanceId, dimension, values);
         return output.toByteArray();
+    }
+
+    private static long sumRange(RowBlock rows, int firstRow, int rowCount) {
+        RowBlock range = new RowBlock(rows.getDimension(), rowCount);
+        range.copyRows(rows, firstRow, range.reserveRows(rowCount), rowCount);
+        return RowChecksum.sumRows(range);
     }
 }

@@ -20,6 +20,7 @@ import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.TreeFixtures;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +32,18 @@ class ShardVerifierTest {
     private static final int SUBTREE_ROW_LIMIT = 200;
 
     private final RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, ROW_COUNT, DIMENSION);
-    private final TestIndex sharded = TestIndex.build(rows, LEAF_SIZE, SUBTREE_ROW_LIMIT);
-    private final TestIndex single = TestIndex.build(rows, LEAF_SIZE, ROW_COUNT);
+    private final TestIndex sharded = buildIndex(SUBTREE_ROW_LIMIT);
+    private final TestIndex single = buildIndex(ROW_COUNT);
     private final Subtree subtree = single.subtrees().getFirst().getFirst();
 
     ShardVerifierTest() throws IOException {}
+
+    /** Stores the rows in leaf order, so that a test can address those of a leaf directly. */
+    private TestIndex buildIndex(int subtreeRowLimit) throws IOException {
+        TestIndex index = TestIndex.build(rows, LEAF_SIZE, subtreeRowLimit);
+        index.subtrees().forEach(subtrees -> subtrees.replaceAll(TreeFixtures::copyInLeafOrder));
+        return index;
+    }
 
     @Test
     void acceptsValidShards() throws IOException {

@@ -36,7 +36,8 @@ class SubtreeBuilderTest {
                 RowBlock input = RowBlock.wrap(dimension, 0, kind.generateValues(random, rowCount, dimension));
                 long idStride = ID_STRIDES[random.nextInt(ID_STRIDES.length)];
                 Arrays.setAll(input.getIds(), row -> row * idStride);
-                Subtree tree = TreeFixtures.buildWholeTree(parameters, input, new Random(random.nextLong()));
+                Subtree tree = TreeFixtures.copyInLeafOrder(
+                        TreeFixtures.buildWholeTree(parameters, input, new Random(random.nextLong())));
 
                 assertThat(LongStream.of(tree.rows().getIds())
                                 .limit(rowCount)

@@ -63,7 +63,7 @@ class TreeDigestTest {
             values[index] = (Hashes.combine(1, index) >> 40) * 0x1p-23f;
         }
         assertThat(TreeFixtures.computeDigest(PARAMETERS, RowBlock.wrap(20, 0, values)))
-                .isEqualTo("9665ebd26b501912efb2af86ac97ec1cb13f88733582ed1590bbc06c3a51284d");
+                .isEqualTo("62ac87158e660913d508cabf4a2ae31934a6b27b6f65c50728af0d446b17f5cd");
     }
 
     /** A processor without the requested width runs its widest one, so only an upper bound on the name is asserted. */

@@ -18,6 +18,13 @@ import org.gngtree.core.gng.TreeParameters;
 public final class TreeFixtures {
     private TreeFixtures() {}
 
+    /** Returns the same subtree with its rows stored in leaf order. */
+    public static Subtree copyInLeafOrder(Subtree subtree) {
+        return new Subtree(
+                subtree.root(),
+                subtree.copyRows(subtree.root(), new RowBlock(subtree.rows().getDimension(), 0)));
+    }
+
     /** Builds one subtree from a shuffled copy of {@code rows}, whose ids ascend. */
     public static Subtree buildWholeTree(TreeParameters parameters, RowBlock rows, Random random) {
         List<Integer> order =

@@ -1,0 +1,106 @@
+package org.gngtree.core.shard;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+import org.gngtree.core.filter.LeafCodes;
+
+/** {@link RowFormat#describeCell} and the offsets of {@link CellOffsets} on the Vector API, with one axis per lane. */
+final class SimdCellOffsets {
+    private static final VectorShape SHAPE = VectorShape.preferredShape();
+    private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
+    private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+    private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
+    private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
+    private static final VectorSpecies<Float> HALF_FLOATS =
+            VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(float.class);
+
+    /** The low mantissa bits of this double count in units. */
+    private static final double INTEGER_BIAS = 0x1p52;
+
+    private static final long INTEGER_BIAS_BITS = Double.doubleToRawLongBits(INTEGER_BIAS);
+    private static final long LOW_HALF = 0xFFFF_FFFFL;
+
+    private SimdCellOffsets() {}
+
+    static int getVectorEnd(int dimension) {
+        return FLOATS.loopBound(dimension);
+    }
+
+    static void computeCellEnds(
+            float[] lower, float[] upper, long[] packedCodes, int rowCount, float[] lowerEnds, float[] upperEnds) {
+        int vectorEnd = getVectorEnd(lower.length);
+        for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
+            DoubleVector lowers = (DoubleVector)
+                    FloatVector.fromArray(HALF_FLOATS, lower, axis).convertShape(VectorOperators.F2D, DOUBLES, 0);
+            DoubleVector uppers = (DoubleVector)
+                    FloatVector.fromArray(HALF_FLOATS, upper, axis).convertShape(VectorOperators.F2D, DOUBLES, 0);
+            DoubleVector widths = uppers.sub(lowers);
+            DoubleVector margins = widths.mul(RowFormat.CELL_MARGIN);
+            DoubleVector cellWidths = widths.mul(1.0 / LeafCodes.CELL_COUNT);
+            DoubleVector maxCodes = DoubleVector.broadcast(DOUBLES, (double) LeafCodes.CODE_MASK);
+            LongVector packed = LongVector.fromArray(LONGS, packedCodes, axis);
+            for (int row = 0; row < rowCount; row++) {
+                DoubleVector codes = packed.and(LeafCodes.CODE_MASK)
+                        .or(INTEGER_BIAS_BITS)
+                        .reinterpretAsDoubles()
+                        .sub(INTEGER_BIAS);
+                packed = packed.lanewise(VectorOperators.LSHR, Byte.SIZE);
+                DoubleVector firstEnds = lowers.sub(margins.sub(codes.mul(cellWidths)));
+                DoubleVector lastEnds =
+                        uppers.sub(maxCodes.sub(codes).mul(cellWidths).sub(margins));
+                ((FloatVector) firstEnds.convertShape(VectorOperators.D2F, HALF_FLOATS, 0))
+                        .intoArray(lowerEnds, row * vectorEnd + axis);
+                ((FloatVector) lastEnds.convertShape(VectorOperators.D2F, HALF_FLOATS, 0))
+                        .intoArray(upperEnds, row * vectorEnd + axis);
+            }
+        }
+    }
+
+    static boolean computePairs(
+            float[] values,
+            int offset,
+            float[] lowerEnds,
+            float[] upperEnds,
+            int endOffset,
+            int axisCount,
+            long[] pairBits,
+            long[] pairBitCounts) {
+        IntVector spareBitCounts = IntVector.zero(INTS);
+        for (int axis = 0; axis < axisCount; axis += FLOATS.length()) {
+            IntVector firstBits =
+                    FloatVector.fromArray(FLOATS, lowerEnds, endOffset + axis).reinterpretAsInts();
+            IntVector lastBits =
+                    FloatVector.fromArray(FLOATS, upperEnds, endOffset + axis).reinterpretAsInts();
+            IntVector minBits = firstBits.min(lastBits);
+            // If the signs differ, the high bit is set in the exclusive-or, which gives the 32 bits of such a cell.
+            IntVector zeroCounts = firstBits
+                    .max(lastBits)
+                    .sub(minBits)
+                    .or(firstBits.lanewise(VectorOperators.XOR, lastBits).and(Integer.MIN_VALUE))
+                    .lanewise(VectorOperators.LEADING_ZEROS_COUNT);
+            IntVector offsets = FloatVector.fromArray(FLOATS, values, offset + axis)
+                    .reinterpretAsInts()
+                    .sub(minBits);
+            spareBitCounts = spareBitCounts.or(
+                    offsets.lanewise(VectorOperators.LEADING_ZEROS_COUNT).sub(zeroCounts));
+            LongVector bitCounts =
+                    IntVector.broadcast(INTS, Integer.SIZE).sub(zeroCounts).reinterpretAsLongs();
+            LongVector evenBitCounts = bitCounts.and(LOW_HALF);
+            LongVector pairs = offsets.reinterpretAsLongs();
+            pairs.lanewise(VectorOperators.LSHR, Integer.SIZE)
+                    .lanewise(VectorOperators.LSHL, evenBitCounts)
+                    .or(pairs.and(LOW_HALF))
+                    .intoArray(pairBits, axis >> 1);
+            bitCounts
+                    .lanewise(VectorOperators.LSHR, Integer.SIZE)
+                    .add(evenBitCounts)
+                    .intoArray(pairBitCounts, axis >> 1);
+        }
+        return !spareBitCounts.lt(0).anyTrue();
+    }
+}
