@@ -18,7 +18,7 @@ import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.storage.RepairPlanner;
+import org.gngtree.cluster.storage.ReplicaHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,14 +39,13 @@ public final class BuildQueue {
     private final BuildServices services;
     private final NodeContext node;
     private final Leadership leadership;
-    private final RepairPlanner repairPlanner;
+
     private final Map<String, Long> lossNanoTimes = new HashMap<>();
 
-    public BuildQueue(BuildServices services, Leadership leadership, RepairPlanner repairPlanner) {
+    public BuildQueue(BuildServices services, Leadership leadership) {
         this.services = services;
         this.node = services.node;
         this.leadership = leadership;
-        this.repairPlanner = repairPlanner;
     }
 
     /** Runs builds until the leadership ends. */
@@ -134,10 +133,11 @@ public final class BuildQueue {
     }
 
     private Optional<String> findLostInput(long buildId) {
-        Catalog catalog = leadership.getCatalog();
+        ReplicaHealth health = new ReplicaHealth(leadership);
+        Catalog catalog = health.getCatalog();
         List<String> lostNames = catalog.getInput(buildId).stream()
                 .map(Chunk::blobName)
-                .filter(name -> repairPlanner.isLost(catalog.requireBlob(name)))
+                .filter(name -> health.isLost(catalog.requireBlob(name)))
                 .toList();
         lossNanoTimes.keySet().retainAll(new HashSet<>(lostNames));
         return lostNames.stream()

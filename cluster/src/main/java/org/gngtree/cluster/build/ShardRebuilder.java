@@ -6,7 +6,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.storage.RepairPlanner;
+import org.gngtree.cluster.storage.ReplicaHealth;
 import org.gngtree.core.shard.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,20 +18,19 @@ public final class ShardRebuilder {
 
     private final BuildServices services;
     private final Leadership leadership;
-    private final RepairPlanner repairPlanner;
 
-    public ShardRebuilder(BuildServices services, Leadership leadership, RepairPlanner repairPlanner) {
+    public ShardRebuilder(BuildServices services, Leadership leadership) {
         this.services = services;
         this.leadership = leadership;
-        this.repairPlanner = repairPlanner;
     }
 
     /** Rebuilds each lost shard on one of its replicas. The other replicas then fetch it from there. */
     public void rebuildLostShards() {
-        Catalog catalog = leadership.getCatalog();
+        ReplicaHealth health = new ReplicaHealth(leadership);
+        Catalog catalog = health.getCatalog();
         List<Blob> lostShards = catalog.blobs().values().stream()
                 .filter(blob -> BlobNames.isShard(blob.name())
-                        && repairPlanner.findRebuildTarget(blob).isPresent())
+                        && health.findRebuildTarget(blob).isPresent())
                 .toList();
         services.node
                 .tasks()
@@ -40,7 +39,7 @@ public final class ShardRebuilder {
                         CONCURRENCY,
                         blob -> Tasks.tryAction(
                                 "Rebuilding " + blob.name(),
-                                () -> repairPlanner
+                                () -> new ReplicaHealth(leadership)
                                         .findRebuildTarget(blob)
                                         .ifPresent(worker -> rebuildShard(catalog, blob, worker))));
     }

@@ -18,7 +18,8 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     private final NavigableMap<Long, RecentEntry> recentEntries = new TreeMap<>();
     private long recentBytes;
     private volatile Catalog catalog = Catalog.EMPTY;
-    private byte @Nullable [] snapshot;
+    private @Nullable Snapshot snapshot;
+    private long bytesSinceSnapshot;
     private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
 
     public Catalog getCatalog() {
@@ -47,7 +48,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 recentBytes -= recentEntries.pollFirstEntry().getValue().bytes().length;
             }
             catalog = transition.catalog();
-            snapshot = null;
+            bytesSinceSnapshot += command.length;
             change = nextChange;
             nextChange = new CompletableFuture<>();
         }
@@ -57,16 +58,14 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
 
     @Override
     public synchronized byte[] createSnapshot() {
-        if (snapshot == null) {
-            snapshot = CatalogFormat.encodeValue(catalog);
-        }
-        return snapshot;
+        return getSnapshot(0).bytes();
     }
 
     @Override
     public synchronized void restoreSnapshot(byte[] restoredSnapshot) {
         catalog = CatalogFormat.decodeValue(restoredSnapshot, Catalog.class);
-        snapshot = restoredSnapshot;
+        snapshot = new Snapshot(catalog.revision(), restoredSnapshot);
+        bytesSinceSnapshot = 0;
         recentEntries.clear();
         recentBytes = 0;
     }
@@ -77,16 +76,31 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
             return new CatalogUpdate(null, revision, List.of());
         }
         RecentEntry next = recentEntries.get(revision);
-        if (revision == 0 || next == null || next.baseHistoryHash() != historyHash) {
-            return new CatalogUpdate(createSnapshot(), revision, List.of());
+        if (revision > 0 && next != null && next.baseHistoryHash() == historyHash) {
+            return new CatalogUpdate(null, revision, listEntriesAfter(revision));
         }
-        return new CatalogUpdate(
-                null,
-                revision,
-                recentEntries.tailMap(revision).values().stream()
-                        .map(RecentEntry::bytes)
-                        .toList());
+        // Encoding a large catalog takes far longer than sending an older snapshot with the entries that follow it.
+        Snapshot base = getSnapshot(
+                snapshot != null && recentEntries.containsKey(snapshot.revision()) ? snapshot.bytes().length / 2 : 0);
+        return new CatalogUpdate(base.bytes(), base.revision(), listEntriesAfter(base.revision()));
     }
+
+    /** Returns the last snapshot, or a new one if more than {@code maxLagBytes} of entries have followed it. */
+    private Snapshot getSnapshot(long maxLagBytes) {
+        if (snapshot == null || bytesSinceSnapshot > maxLagBytes) {
+            snapshot = new Snapshot(catalog.revision(), CatalogFormat.encodeValue(catalog));
+            bytesSinceSnapshot = 0;
+        }
+        return snapshot;
+    }
+
+    private List<byte[]> listEntriesAfter(long revision) {
+        return recentEntries.tailMap(revision).values().stream()
+                .map(RecentEntry::bytes)
+                .toList();
+    }
+
+    private record Snapshot(long revision, byte[] bytes) {}
 
     private record RecentEntry(long baseHistoryHash, byte[] bytes) {}
 }

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
 @JsonSubTypes({
-    @JsonSubTypes.Type(MemberCommands.RegisterNode.class),
+    @JsonSubTypes.Type(MemberCommands.RegisterNodes.class),
     @JsonSubTypes.Type(MemberCommands.SetDraining.class),
     @JsonSubTypes.Type(MemberCommands.RemoveNode.class),
     @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),

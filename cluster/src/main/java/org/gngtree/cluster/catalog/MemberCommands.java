@@ -4,18 +4,23 @@ import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
-import org.gngtree.cluster.config.NodeDescriptor;
 
 /** The commands that change nodes and replica placement. */
 public final class MemberCommands {
     private MemberCommands() {}
 
-    /** Adds a node or updates its description. */
-    public record RegisterNode(NodeDescriptor descriptor, int taskSlotCount) implements Command {
+    /** Adds nodes or updates their descriptions. */
+    public record RegisterNodes(List<Registration> registrations) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
-            Member previous = editor.getBase().members().get(descriptor.name());
-            editor.putMember(new Member(descriptor, taskSlotCount, previous != null && previous.draining()));
+            for (Registration registration : registrations) {
+                Member previous =
+                        editor.getBase().members().get(registration.descriptor().name());
+                editor.putMember(new Member(
+                        registration.descriptor(),
+                        registration.taskSlotCount(),
+                        previous != null && previous.draining()));
+            }
             return 0;
         }
     }

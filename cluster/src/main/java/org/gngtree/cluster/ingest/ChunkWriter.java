@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.DatasetCommands;
@@ -37,6 +39,13 @@ public final class ChunkWriter {
             GenerationRequest.class,
             DatasetCommands.StoredChunk.class);
 
+    private static final RpcMethod<GenerationRequest, Blob> GENERATE_REPLICA = RpcMethod.define(
+            "chunk.generate-replica",
+            RpcMethod.Purpose.CONTROL,
+            RpcMethod.LONG_TIMEOUT,
+            GenerationRequest.class,
+            Blob.class);
+
     private final NodeContext node;
     private final BlobStore store;
     private final BlobReplicator replicator;
@@ -52,13 +61,34 @@ public final class ChunkWriter {
 
     public void registerHandlers() {
         node.rpc().registerHandler(UPLOAD, request -> storeChunk(request.target(), () -> decodeRows(request.rows())));
-        node.rpc().registerHandler(GENERATE, request -> storeChunk(request.target(), () -> generateRows(request)));
+        node.rpc().registerHandler(GENERATE, this::generateChunk);
+        node.rpc().registerHandler(GENERATE_REPLICA, this::generateLocalFile);
     }
 
     DatasetCommands.StoredChunk storeChunk(Target target, Supplier<float[]> rows) {
+        return target.describeChunk(replicator.replicateLocalBlob(writeLocalFile(target, rows)));
+    }
+
+    /** Every replica generates its own file, which takes a fraction of the CPU time of a transfer. */
+    private DatasetCommands.StoredChunk generateChunk(GenerationRequest request) {
+        Blob blob = replicator.replicateLocalBlob(generateLocalFile(request), (worker, expected) -> {
+            Blob replica = node.peers().callNode(worker, GENERATE_REPLICA, request);
+            if (!replica.name().equals(expected.name()) || replica.checksum() != expected.checksum()) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, worker + " generated other rows for " + expected.name());
+            }
+            return replica;
+        });
+        return request.target().describeChunk(blob);
+    }
+
+    private Blob generateLocalFile(GenerationRequest request) {
+        return writeLocalFile(request.target(), () -> generateRows(request));
+    }
+
+    private Blob writeLocalFile(Target target, Supplier<float[]> rows) {
         Import openImport = DatasetCommands.requireOpenImport(
                 node.catalogClient().awaitRevision(target.revision()), target.importId());
-        Blob blob = Tasks.runWithPermit(memoryPermits, () -> {
+        return Tasks.runWithPermit(memoryPermits, () -> {
             int dimension = openImport.dimension();
             try (TemporaryFile file = store.createTemporaryFile((long) target.rowCount() * dimension * Float.BYTES)) {
                 return file.commitAs(file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
@@ -70,8 +100,6 @@ public final class ChunkWriter {
                 }));
             }
         });
-        return new DatasetCommands.StoredChunk(
-                target.chunkIndex(), target.rowCount(), replicator.replicateLocalBlob(blob));
     }
 
     private static float[] decodeRows(byte[] rows) {
@@ -96,7 +124,11 @@ public final class ChunkWriter {
     }
 
     /** Identifies a chunk of an import that is open at catalog revision {@code revision}. */
-    record Target(long revision, long importId, int chunkIndex, int rowCount) {}
+    record Target(long revision, long importId, int chunkIndex, int rowCount) {
+        DatasetCommands.StoredChunk describeChunk(Blob blob) {
+            return new DatasetCommands.StoredChunk(chunkIndex, rowCount, blob);
+        }
+    }
 
     record UploadRequest(Target target, byte[] rows) {}
 

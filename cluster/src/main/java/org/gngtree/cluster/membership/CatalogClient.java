@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -14,11 +15,12 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,10 @@ public final class CatalogClient {
     private final Scheduler scheduler;
     private final Tasks tasks;
     private final Rpc rpc;
-    private final Memoizer<Long, Catalog> revisionWaits = new Memoizer<>();
+    /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
+    private final SharedAction sharedSync = new SharedAction(this::synchronizeWithHeartbeat);
+
+    private final AtomicReference<@Nullable Heartbeat> unsentHeartbeat = new AtomicReference<>();
     private volatile Catalog catalog = Catalog.EMPTY;
     private volatile boolean isSynchronized;
     private volatile Set<String> silentNodes = Set.of();
@@ -81,16 +86,15 @@ public final class CatalogClient {
 
     /** Returns a catalog that includes every command committed before the call. */
     public Catalog readLatest() {
+        sharedSync.runUntil(() -> isSynchronized);
         return synchronize(true, null);
     }
 
     /** Returns a catalog with at least {@code revision}, which must be committed. */
     public Catalog awaitRevision(long revision) {
-        if (catalog.revision() < revision && isSynchronized) {
-            // The leader that committed the revision can serve it without a read barrier.
-            revisionWaits.computeShared(revision, () -> synchronize(false, null));
-        }
-        if ((catalog.revision() < revision || !isSynchronized) && readLatest().revision() < revision) {
+        // The leader that committed the revision can serve it without a read barrier.
+        sharedSync.runUntil(() -> isSynchronized && catalog.revision() >= revision);
+        if (catalog.revision() < revision && readLatest().revision() < revision) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "catalog revision " + revision + " does not exist");
         }
         return catalog;
@@ -108,8 +112,21 @@ public final class CatalogClient {
         }
     }
 
+    /** Returns the pause between two heartbeats of a worker. */
+    public Duration getHeartbeatInterval() {
+        return Heartbeat.getInterval(catalog.members().size());
+    }
+
     public void sendHeartbeat(Heartbeat heartbeat) {
-        synchronize(!isSynchronized, heartbeat);
+        unsentHeartbeat.set(heartbeat);
+        sharedSync.runUntil(() -> unsentHeartbeat.get() == null);
+    }
+
+    /** Makes the catalog list this node as {@code registration} describes it. */
+    public void registerNode(Registration registration) {
+        if (!registration.isRecordedIn(catalog)) {
+            awaitRevision(callLeader(LeaderMethods.REGISTER, registration));
+        }
     }
 
     /** Commits {@code command}, applies it to the replica, and returns its value. */
@@ -146,13 +163,29 @@ public final class CatalogClient {
         }
     }
 
+    /** Sends {@code request} to the leader, and confirms the receipt of a large update without applying it. */
+    public LeaderMethods.SyncReply requestUpdate(LeaderMethods.SyncRequest request) {
+        LeaderMethods.SyncReply reply = callLeader(LeaderMethods.SYNC, request);
+        Long transferId = reply.transferId();
+        if (transferId != null) {
+            Tasks.tryAction(
+                    "Confirming an update",
+                    () -> rpc.callAddress(preferredAddress, LeaderMethods.CONFIRM_RECEIPT, transferId));
+        }
+        return reply;
+    }
+
+    private void synchronizeWithHeartbeat() {
+        synchronize(!isSynchronized, unsentHeartbeat.getAndSet(null));
+    }
+
     private Catalog synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
         Catalog requested = catalog;
         Set<String> stragglers = new TreeSet<>(unreportedStragglers);
         unreportedStragglers.removeAll(stragglers);
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
                 requested.revision(), requested.historyHash(), linearizable, heartbeat, stragglers);
-        LeaderMethods.SyncReply reply = callLeader(LeaderMethods.SYNC, request);
+        LeaderMethods.SyncReply reply = requestUpdate(request);
         synchronized (this) {
             catalog = reply.update().applyTo(catalog, requested);
             silentNodes = reply.silentNodes();

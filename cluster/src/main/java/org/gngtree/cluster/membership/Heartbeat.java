@@ -1,14 +1,24 @@
 package org.gngtree.cluster.membership;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 
 /**
- * What a node tells the leader every second.
+ * What a node tells the leader periodically.
  *
  * @param reconciledRevision the catalog revision against which the node last compared its files
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
  */
 public record Heartbeat(String node, long usableDiskBytes, long reconciledRevision, Set<String> missingBlobs) {
-    public static final Duration INTERVAL = Duration.ofSeconds(1);
+    public static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
+
+    /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */
+    private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(3);
+
+    /** Returns the pause between two heartbeats of a worker in a cluster of {@code memberCount} nodes. */
+    public static Duration getInterval(int memberCount) {
+        return Collections.max(List.of(MIN_INTERVAL, INTERVAL_PER_MEMBER.multipliedBy(memberCount)));
+    }
 }

@@ -6,6 +6,7 @@ import org.gngtree.api.ClusterStatus;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderMethods {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    public static final RpcMethod<SyncRequest, SyncReply> SYNC =
-            RpcMethod.define("leader.sync", RpcMethod.Purpose.CONTROL, TIMEOUT, SyncRequest.class, SyncReply.class);
+    /** An update may wait for those of all other nodes. The transport detects a silent leader much sooner. */
+    private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(1);
+
+    public static final RpcMethod<SyncRequest, SyncReply> SYNC = RpcMethod.define(
+            "leader.sync", RpcMethod.Purpose.CONTROL, SYNC_TIMEOUT, SyncRequest.class, SyncReply.class);
+    public static final RpcMethod<Long, Boolean> CONFIRM_RECEIPT =
+            RpcMethod.define("leader.receipt", RpcMethod.Purpose.CONTROL, TIMEOUT, Long.class, Boolean.class);
     public static final RpcMethod<SubmitRequest, CommandResult> SUBMIT = RpcMethod.define(
             "leader.submit", RpcMethod.Purpose.CONTROL, TIMEOUT, SubmitRequest.class, CommandResult.class);
+    public static final RpcMethod<Registration, Long> REGISTER =
+            RpcMethod.define("leader.register", RpcMethod.Purpose.CONTROL, TIMEOUT, Registration.class, Long.class);
     public static final RpcMethod<Boolean, ClusterStatus> GET_STATUS =
             RpcMethod.define("leader.status", RpcMethod.Purpose.CONTROL, TIMEOUT, Boolean.class, ClusterStatus.class);
     public static final RpcMethod<String, Boolean> REMOVE_NODE =
@@ -32,8 +40,13 @@ public final class LeaderMethods {
             @Nullable Heartbeat heartbeat,
             Set<String> stragglers) {}
 
-    /** The changes, the nodes without a recent heartbeat, and the workers that were recently far slower than others. */
-    public record SyncReply(CatalogUpdate update, Set<String> silentNodes, Set<String> slowNodes) {}
+    /**
+     * The changes, the nodes without a recent heartbeat, and the workers that were recently far slower than others.
+     *
+     * @param transferId the argument for {@link #CONFIRM_RECEIPT} if the update is large
+     */
+    public record SyncReply(
+            CatalogUpdate update, @Nullable Long transferId, Set<String> silentNodes, Set<String> slowNodes) {}
 
     /** Asks the leader to commit a command. */
     public record SubmitRequest(Command command) {}

@@ -1,31 +1,32 @@
 package org.gngtree.cluster.membership;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
+import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.cluster.runtime.SharedAction;
 
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
@@ -33,17 +34,20 @@ public final class Leadership {
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
     private final long term;
-    private final long startNanoTime;
-    private final Map<String, ReceivedHeartbeat> heartbeats = new ConcurrentHashMap<>();
+    private final FailureDetector failureDetector;
+    private final UpdateThrottle updateThrottle;
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
-    private volatile Set<String> silentNodes = Set.of();
+    private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
+    private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
 
     public Leadership(NodeContext node, ReplicatedLog log, CatalogStateMachine stateMachine, long term) {
         this.node = node;
         this.log = log;
         this.stateMachine = stateMachine;
         this.term = term;
-        this.startNanoTime = node.scheduler().getNanoTime();
+        this.failureDetector = new FailureDetector(
+                node.scheduler().getNanoTime(), node.settings().repairDelay());
+        this.updateThrottle = new UpdateThrottle(node.scheduler());
     }
 
     public boolean isCurrent() {
@@ -82,24 +86,37 @@ public final class Leadership {
     public LeaderMethods.SyncReply handleSync(LeaderMethods.SyncRequest request) {
         Heartbeat heartbeat = request.heartbeat();
         if (heartbeat != null) {
-            heartbeats.put(
-                    heartbeat.node(),
-                    new ReceivedHeartbeat(heartbeat, node.scheduler().getNanoTime()));
-            if (silentNodes.contains(heartbeat.node())) {
-                updateSilentNodes();
-            }
+            failureDetector.recordHeartbeat(heartbeat, node.scheduler().getNanoTime());
         }
         // A sender that is ahead has heard from a newer leader, unless the barrier proves that there is none.
         if (request.linearizable() || request.revision() > getCatalog().revision()) {
             awaitLog(log.awaitReadBarrier());
         }
+        CatalogUpdate update = stateMachine.createUpdate(request.revision(), request.historyHash());
+        Long transferId = updateThrottle.beginTransfer(update.countBytes());
+        Set<String> silentNodes = failureDetector.getSilentNodes();
         return new LeaderMethods.SyncReply(
-                stateMachine.createUpdate(request.revision(), request.historyHash()),
+                update,
+                transferId,
                 silentNodes,
                 slowNodeDetector.addReports(
                         request.stragglers(),
                         node.scheduler().getNanoTime(),
                         getCatalog().members().size() - silentNodes.size()));
+    }
+
+    /** Records that the update with {@code transferId} has arrived, which lets the next one start. */
+    public boolean confirmReceipt(long transferId) {
+        return updateThrottle.confirmReceipt(transferId);
+    }
+
+    /** Registers a node and returns a revision that lists it. Nodes that start together share log entries. */
+    public long registerNode(Registration registration) {
+        if (!registration.isRecordedIn(getCatalog())) {
+            pendingRegistrations.put(registration.descriptor().name(), registration);
+            registrationCommit.runUntil(() -> registration.isRecordedIn(getCatalog()));
+        }
+        return getCatalog().revision();
     }
 
     /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
@@ -109,7 +126,7 @@ public final class Leadership {
         if (member == null) {
             return false;
         }
-        if (isAlive(name)) {
+        if (!isSilent(name)) {
             throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
         }
         if (member.descriptor().role() == NodeRole.COORDINATOR) {
@@ -121,26 +138,32 @@ public final class Leadership {
 
     /** Recomputes the set of silent nodes that sync replies carry. */
     public void updateSilentNodes() {
-        silentNodes = getCatalog().members().keySet().stream()
-                .filter(name -> !isAlive(name))
-                .collect(Collectors.toCollection(TreeSet::new));
+        failureDetector.checkTimeouts(
+                getCatalog().members().keySet(), node.scheduler().getNanoTime());
     }
 
-    /** Returns whether {@code name} has sent a recent heartbeat. At the start of a term every node counts as alive. */
-    public boolean isAlive(String name) {
-        return !isSilentFor(name, SILENCE_TIMEOUT);
+    /** Returns whether the heartbeats of {@code name} have timed out. At the start of a term no node is silent. */
+    public boolean isSilent(String name) {
+        return failureDetector.getSilentNodes().contains(name);
     }
 
-    public boolean isSilentFor(String name, Duration duration) {
-        ReceivedHeartbeat received = heartbeats.get(name);
-        return node.tasks().hasElapsed(received == null ? startNanoTime : received.nanoTime(), duration);
+    /** Returns whether {@code name} has been silent for so long that its replicas should be recreated elsewhere. */
+    public boolean isRepairDue(String name) {
+        return failureDetector.isRepairDue(name, node.scheduler().getNanoTime());
     }
 
-    /** Returns the last heartbeat of {@code name} if it is recent. */
+    /** Returns the last heartbeat of {@code name} unless the node is silent. */
     public Optional<Heartbeat> findHeartbeat(String name) {
-        return Optional.ofNullable(heartbeats.get(name))
-                .filter(received -> isAlive(name))
-                .map(ReceivedHeartbeat::heartbeat);
+        return failureDetector.findHeartbeat(name);
+    }
+
+    private void commitRegistrations() {
+        List<Registration> batch = List.copyOf(pendingRegistrations.values());
+        batch.forEach(registration ->
+                pendingRegistrations.remove(registration.descriptor().name(), registration));
+        if (!batch.isEmpty()) {
+            commitCommand(new MemberCommands.RegisterNodes(batch));
+        }
     }
 
     private <T> T awaitLog(CompletableFuture<T> future) {
@@ -153,6 +176,4 @@ public final class Leadership {
             throw new ApiException(ErrorCode.UNAVAILABLE, "the leader lost its majority: " + error.getMessage());
         }
     }
-
-    private record ReceivedHeartbeat(Heartbeat heartbeat, long nanoTime) {}
 }

@@ -16,8 +16,8 @@ import org.gngtree.cluster.runtime.Tasks;
 
 /** Calls other nodes by name, and tracks which of them are probably down. Suspicion affects speed, never results. */
 public final class Peers {
-    /** Longer than the leader needs to notice and report a silent node. */
-    private static final Duration SUSPICION_DURATION = Duration.ofSeconds(7);
+    /** With two heartbeat intervals added, longer than the leader needs to notice and report a silent node. */
+    private static final Duration SUSPICION_DURATION = Duration.ofSeconds(5);
 
     private final Scheduler scheduler;
     private final Rpc rpc;
@@ -81,7 +81,12 @@ public final class Peers {
         Long failureNanoTime = failureNanoTimes.get(node);
         return catalogClient.isSilent(node)
                 || (failureNanoTime != null
-                        && scheduler.getNanoTime() - failureNanoTime < SUSPICION_DURATION.toNanos());
+                        && scheduler.getNanoTime() - failureNanoTime
+                                < SUSPICION_DURATION.toNanos()
+                                        + 2
+                                                * catalogClient
+                                                        .getHeartbeatInterval()
+                                                        .toNanos());
     }
 
     /** Returns whether {@code node} is suspected or slow. */

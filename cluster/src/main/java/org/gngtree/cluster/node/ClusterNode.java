@@ -4,8 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
-import org.gngtree.cluster.catalog.Member;
-import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.ChunkWriter;
@@ -90,7 +89,7 @@ public final class ClusterNode {
             }
             reconciler.start();
             node.tasks().repeatWhile("Sampling usage", () -> true, MAINTENANCE_INTERVAL, recorder::sampleActiveBuild);
-            node.tasks().repeatWhile("Sending a heartbeat", () -> true, Heartbeat.INTERVAL, this::sendHeartbeat);
+            node.scheduler().startThread(this::sendHeartbeats);
             node.tasks()
                     .repeatWhile(
                             "Loading versions", () -> true, MAINTENANCE_INTERVAL, versionLoader::preloadLatestVersions);
@@ -117,14 +116,18 @@ public final class ClusterNode {
         return queryCounters;
     }
 
+    /** A coordinator keeps the shortest interval, because the leader's builds use the view of its own node. */
+    private void sendHeartbeats() {
+        while (true) {
+            Tasks.tryAction("Sending a heartbeat", this::sendHeartbeat);
+            node.tasks()
+                    .sleep(coordinator == null ? node.catalogClient().getHeartbeatInterval() : Heartbeat.MIN_INTERVAL);
+        }
+    }
+
     private void sendHeartbeat() {
         CatalogClient catalogClient = node.catalogClient();
         catalogClient.sendHeartbeat(reconciler.getReport());
-        Member member = node.getCatalog().members().get(node.getName());
-        if (member == null
-                || !member.descriptor().equals(node.self())
-                || member.taskSlotCount() != node.getTaskSlotCount()) {
-            catalogClient.submitCommand(new MemberCommands.RegisterNode(node.self(), node.getTaskSlotCount()));
-        }
+        catalogClient.registerNode(new Registration(node.self(), node.getTaskSlotCount()));
     }
 }

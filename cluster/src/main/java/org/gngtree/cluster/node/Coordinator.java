@@ -14,6 +14,7 @@ import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.monitor.ClusterInspector;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -38,7 +39,7 @@ final class Coordinator {
     private final BuildServices buildServices;
     private final BlobReplicator replicator;
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
-    private volatile @Nullable Term term;
+    private volatile @Nullable Leadership lastLeadership;
 
     Coordinator(NodeContext node, ReplicatedLog log, BuildServices buildServices, BlobReplicator replicator) {
         this.node = node;
@@ -53,15 +54,17 @@ final class Coordinator {
                             throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
                         })
                         .join());
+        rpc.registerHandler(LeaderMethods.SYNC, request -> requireLeadership().handleSync(request));
         rpc.registerHandler(
-                LeaderMethods.SYNC, request -> requireTerm().leadership().handleSync(request));
+                LeaderMethods.CONFIRM_RECEIPT, transferId -> requireLeadership().confirmReceipt(transferId));
         rpc.registerHandler(
-                LeaderMethods.SUBMIT, request -> requireTerm().leadership().appendCommand(request.command()));
+                LeaderMethods.REGISTER, registration -> requireLeadership().registerNode(registration));
+        rpc.registerHandler(LeaderMethods.SUBMIT, request -> requireLeadership().appendCommand(request.command()));
         rpc.registerHandler(
                 LeaderMethods.GET_STATUS,
-                request -> requireTerm().repairPlanner().describeCluster());
+                request -> ClusterInspector.describeCluster(node.getName(), requireLeadership(), replicator));
         rpc.registerHandler(
-                LeaderMethods.REMOVE_NODE, name -> requireTerm().leadership().removeNode(name));
+                LeaderMethods.REMOVE_NODE, name -> requireLeadership().removeNode(name));
     }
 
     void start() {
@@ -73,17 +76,17 @@ final class Coordinator {
     }
 
     boolean isLeader() {
-        Term current = term;
-        return current != null && current.leadership().isCurrent();
+        Leadership current = lastLeadership;
+        return current != null && current.isCurrent();
     }
 
     boolean isVoting() {
         return log.isVoting();
     }
 
-    private Term requireTerm() {
-        Term current = term;
-        if (current == null || !current.leadership().isCurrent()) {
+    private Leadership requireLeadership() {
+        Leadership current = lastLeadership;
+        if (current == null || !current.isCurrent()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " is not the leader");
         }
         return current;
@@ -96,18 +99,24 @@ final class Coordinator {
         }
         LOG.info("{} is the leader in term {}", node.getName(), leaderTerm.getAsLong());
         Leadership leadership = new Leadership(node, log, stateMachine, leaderTerm.getAsLong());
-        RepairPlanner repairPlanner = new RepairPlanner(node, leadership, replicator);
-        term = new Term(leadership, repairPlanner);
+        lastLeadership = leadership;
         Tasks tasks = node.tasks();
         BooleanSupplier isCurrent = leadership::isCurrent;
         tasks.repeatWhile(
-                "Detecting silent nodes", isCurrent, Heartbeat.INTERVAL.dividedBy(2), leadership::updateSilentNodes);
-        tasks.repeatWhile("Planning repairs", isCurrent, MAINTENANCE_INTERVAL, repairPlanner::planRepairs);
+                "Detecting silent nodes",
+                isCurrent,
+                Heartbeat.MIN_INTERVAL.dividedBy(2),
+                leadership::updateSilentNodes);
+        tasks.repeatWhile(
+                "Planning repairs",
+                isCurrent,
+                MAINTENANCE_INTERVAL,
+                new RepairPlanner(leadership, replicator)::planRepairs);
         tasks.repeatWhile(
                 "Rebuilding shards",
                 isCurrent,
                 MAINTENANCE_INTERVAL,
-                new ShardRebuilder(buildServices, leadership, repairPlanner)::rebuildLostShards);
+                new ShardRebuilder(buildServices, leadership)::rebuildLostShards);
         tasks.repeatWhile(
                 "Expiring imports",
                 isCurrent,
@@ -118,8 +127,6 @@ final class Coordinator {
                 isCurrent,
                 Duration.ofSeconds(1),
                 new ScheduleRunner(node.scheduler(), leadership)::advanceSchedules);
-        node.scheduler().startThread(new BuildQueue(buildServices, leadership, repairPlanner)::runBuilds);
+        node.scheduler().startThread(new BuildQueue(buildServices, leadership)::runBuilds);
     }
-
-    private record Term(Leadership leadership, RepairPlanner repairPlanner) {}
 }

@@ -21,7 +21,7 @@ import org.gngtree.cluster.config.NodeDescriptor;
  *
  * <p>The workers are sorted by zone and name and cut into one stratum per replica. A copyset takes one worker from each
  * stratum, so it spans zones and never consists of neighbouring names. Each of {@link #PERMUTATION_COUNT} shuffles of
- * the strata puts a worker into one copyset. See journal/placement.md for the loss probability.
+ * the strata puts a worker into one copyset. See journal/catalog-and-placement.md for the loss probability.
  */
 public final class Placement {
     public static final int MAX_REPLICA_COUNT = 3;
@@ -31,7 +31,7 @@ public final class Placement {
     private final Map<String, String> zones = new HashMap<>();
     private final List<List<String>> permutations = new ArrayList<>();
     private final int replicaCount;
-    private final int requiredZoneCount;
+    private final boolean hasSeveralZones;
 
     /** Creates the placement over those of {@code members} that accept data. */
     public Placement(Collection<Member> members, int initialWorkerCount) {
@@ -46,7 +46,7 @@ public final class Placement {
                 .map(NodeDescriptor::name)
                 .toList();
         replicaCount = Math.clamp(Math.max(initialWorkerCount, workers.size()), 1, MAX_REPLICA_COUNT);
-        requiredZoneCount = Math.min(2, countZones(workers));
+        hasSeveralZones = spansZones(workers);
         for (int seed = 0; seed < PERMUTATION_COUNT; seed++) {
             permutations.add(interleaveStrata(workers, new Random(seed)));
         }
@@ -58,7 +58,7 @@ public final class Placement {
 
     /** Returns whether {@code holders} are enough replicas, in two zones if the cluster has two. */
     public boolean isSufficient(Collection<String> holders) {
-        return holders.size() >= replicaCount && countZones(holders) >= requiredZoneCount;
+        return holders.size() >= replicaCount && (!hasSeveralZones || spansZones(holders));
     }
 
     /**
@@ -73,7 +73,7 @@ public final class Placement {
         long offset = Integer.toUnsignedLong((sequenceNumber + 31 * holders.hashCode()) * 0x9E3779B9) >>> 8;
         Stream<String> substitutes = IntStream.range(0, permutation.size())
                 .mapToObj(index -> permutation.get((int) ((offset + index) % permutation.size())));
-        boolean needsNewZone = holders.size() >= replicaCount - 1 && countZones(holders) < requiredZoneCount;
+        boolean needsNewZone = holders.size() >= replicaCount - 1 && hasSeveralZones && !spansZones(holders);
         return Stream.concat(listCopysetPeers(permutation, anchor), substitutes)
                 .filter(worker -> !holders.contains(worker) && isEligible.test(worker))
                 .filter(worker -> !needsNewZone
@@ -107,11 +107,17 @@ public final class Placement {
         return List.of(interleaved);
     }
 
-    private int countZones(Collection<String> workers) {
-        return (int) workers.stream()
-                .map(zones::get)
-                .filter(Objects::nonNull)
-                .distinct()
-                .count();
+    /** Returns whether the members among {@code workers} are in at least two zones. */
+    private boolean spansZones(Collection<String> workers) {
+        String firstZone = null;
+        for (String worker : workers) {
+            String zone = zones.get(worker);
+            if (firstZone == null) {
+                firstZone = zone;
+            } else if (zone != null && !zone.equals(firstZone)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

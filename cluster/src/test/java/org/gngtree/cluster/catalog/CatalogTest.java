@@ -23,8 +23,8 @@ class CatalogTest {
 
     @BeforeEach
     void createDataset() {
-        applyCommand(
-                new MemberCommands.RegisterNode(new NodeDescriptor("w", NodeRole.WORKER, "z", "h:1", "http://h"), 2));
+        applyCommand(new MemberCommands.RegisterNodes(
+                List.of(new Registration(new NodeDescriptor("w", NodeRole.WORKER, "z", "h:1", "http://h"), 2))));
         importChunks("first", 10, 5);
     }
 

@@ -3,10 +3,29 @@ package org.gngtree.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.junit.jupiter.api.Test;
 
 class CatalogUpdateTest {
+    @Test
+    void startingNodesShareOneSnapshotUntilTheLaterEntriesAreLarge() {
+        CatalogStateMachine stateMachine = new CatalogStateMachine();
+        IntStream.range(0, 500).forEach(index -> registerWorker(stateMachine, index));
+        CatalogUpdate first = stateMachine.createUpdate(0, 0);
+
+        registerWorker(stateMachine, 500);
+        CatalogUpdate second = stateMachine.createUpdate(0, 0);
+        assertThat(second.snapshot()).isSameAs(first.snapshot());
+        assertThat(second.applyTo(Catalog.EMPTY, Catalog.EMPTY)).isEqualTo(stateMachine.getCatalog());
+
+        IntStream.range(501, 600).forEach(index -> registerWorker(stateMachine, index));
+        assertThat(stateMachine.createUpdate(0, 0).entries()).isEmpty();
+    }
+
     @Test
     void replicaThatLagsByTooManyBytesReceivesASnapshot() {
         CatalogStateMachine stateMachine = new CatalogStateMachine();
@@ -31,5 +50,12 @@ class CatalogUpdateTest {
         CatalogUpdate update = stateMachine.createUpdate(lagging.revision(), lagging.historyHash());
         assertThat(update.entries()).isEmpty();
         assertThat(update.applyTo(lagging, lagging)).isEqualTo(stateMachine.getCatalog());
+    }
+
+    private static void registerWorker(CatalogStateMachine stateMachine, int index) {
+        var descriptor = new NodeDescriptor("worker-" + index, NodeRole.WORKER, "zone", "host:1", "http://host");
+        stateMachine.applyCommand(
+                1,
+                new LogEntry(1, new MemberCommands.RegisterNodes(List.of(new Registration(descriptor, 1)))).toBytes());
     }
 }

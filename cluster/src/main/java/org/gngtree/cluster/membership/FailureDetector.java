@@ -1,0 +1,101 @@
+package org.gngtree.cluster.membership;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Decides, from the heartbeats that the leader receives during one term, which nodes are silent.
+ *
+ * <p>If the heartbeats of many nodes are overdue at once, the likely cause is the leader: it is new, overloaded or was
+ * paused. The timeout then grows with the member count, which gives the leader time to work through its backlog.
+ */
+final class FailureDetector {
+    /** How long after it is due a heartbeat times out. It counts as overdue after half of that. */
+    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
+
+    private static final long BACKLOG_NANOS_PER_MEMBER = Duration.ofMillis(25).toNanos();
+    /** The leader assumes a backlog if more than one in this many live nodes is overdue. */
+    private static final int LIVE_NODES_PER_OVERDUE_NODE = 4;
+
+    private final long startNanoTime;
+    private final long repairDelayNanos;
+    private final Map<String, ReceivedHeartbeat> heartbeats = new ConcurrentHashMap<>();
+    private volatile Set<String> silentNodes = Set.of();
+    private long extendedTimeoutNanos;
+    private long backlogNanoTime;
+    private long repairResumeNanoTime;
+
+    /** Creates a detector for which every node counts as heard at {@code startNanoTime}. */
+    FailureDetector(long startNanoTime, Duration repairDelay) {
+        this.startNanoTime = startNanoTime;
+        this.repairDelayNanos = repairDelay.toNanos();
+        this.backlogNanoTime = startNanoTime;
+        this.repairResumeNanoTime = startNanoTime;
+    }
+
+    synchronized void recordHeartbeat(Heartbeat heartbeat, long nanoTime) {
+        String name = heartbeat.node();
+        if (silentNodes.contains(name)) {
+            if (getSilenceNanos(name, nanoTime) > repairDelayNanos) {
+                // After a long outage the nodes return one by one, and the first must not receive the files of the
+                // rest.
+                repairResumeNanoTime = nanoTime + extendedTimeoutNanos;
+            }
+            Set<String> remaining = new TreeSet<>(silentNodes);
+            remaining.remove(name);
+            silentNodes = remaining;
+        }
+        heartbeats.put(name, new ReceivedHeartbeat(heartbeat, nanoTime));
+    }
+
+    /** Marks as silent those of {@code members} whose timeout has expired. */
+    synchronized void checkTimeouts(Collection<String> members, long nanoTime) {
+        Set<String> previous = silentNodes;
+        long intervalNanos = Heartbeat.getInterval(members.size()).toNanos();
+        long normalTimeoutNanos = intervalNanos + MAX_DELAY_NANOS;
+        long overdueCount = members.stream()
+                .filter(name -> !previous.contains(name)
+                        && getSilenceNanos(name, nanoTime) > intervalNanos + MAX_DELAY_NANOS / 2)
+                .count();
+        if (overdueCount * LIVE_NODES_PER_OVERDUE_NODE > members.size() - previous.size()) {
+            backlogNanoTime = nanoTime;
+        }
+        extendedTimeoutNanos = normalTimeoutNanos + members.size() * BACKLOG_NANOS_PER_MEMBER;
+        long timeoutNanos = nanoTime - backlogNanoTime < normalTimeoutNanos ? extendedTimeoutNanos : normalTimeoutNanos;
+        silentNodes = members.stream()
+                .filter(name -> previous.contains(name) || getSilenceNanos(name, nanoTime) > timeoutNanos)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns the silent nodes in name order. The set is never modified. */
+    Set<String> getSilentNodes() {
+        return silentNodes;
+    }
+
+    /** Returns the last heartbeat of {@code name} unless the node is silent. */
+    Optional<Heartbeat> findHeartbeat(String name) {
+        return Optional.ofNullable(heartbeats.get(name))
+                .filter(_ -> !silentNodes.contains(name))
+                .map(ReceivedHeartbeat::heartbeat);
+    }
+
+    /** Returns whether {@code name} has been silent for so long that its replicas should be recreated elsewhere. */
+    synchronized boolean isRepairDue(String name, long nanoTime) {
+        return silentNodes.contains(name)
+                && getSilenceNanos(name, nanoTime) > repairDelayNanos
+                && nanoTime - repairResumeNanoTime >= 0;
+    }
+
+    private long getSilenceNanos(String name, long nanoTime) {
+        ReceivedHeartbeat received = heartbeats.get(name);
+        return nanoTime - (received == null ? startNanoTime : received.nanoTime());
+    }
+
+    private record ReceivedHeartbeat(Heartbeat heartbeat, long nanoTime) {}
+}

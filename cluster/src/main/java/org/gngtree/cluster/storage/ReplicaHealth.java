@@ -1,0 +1,109 @@
+package org.gngtree.cluster.storage;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.Leadership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader knows about the replicas at one instant: the catalog and the last report of each member. Creating it
+ * takes time linear in the member count. The queries run for every blob of a pass, and therefore avoid streams.
+ */
+public final class ReplicaHealth {
+    private static final MemberState UNKNOWN = new MemberState(null, false, true, true);
+
+    private final Catalog catalog;
+    private final Map<String, MemberState> states = new HashMap<>();
+
+    public ReplicaHealth(Leadership leadership) {
+        catalog = leadership.getCatalog();
+        catalog.members()
+                .forEach((name, member) -> states.put(
+                        name,
+                        new MemberState(
+                                leadership.findHeartbeat(name).orElse(null),
+                                member.acceptsData(),
+                                leadership.isSilent(name),
+                                leadership.isRepairDue(name))));
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the replicas whose workers have reported the file as present since it was placed. */
+    public List<String> listConfirmedReplicas(Blob blob) {
+        List<String> confirmed = new ArrayList<>(blob.replicas().size());
+        for (String worker : blob.replicas()) {
+            Heartbeat heartbeat = getState(worker).heartbeat();
+            if (heartbeat != null
+                    && heartbeat.reconciledRevision() >= blob.placementRevision()
+                    && !heartbeat.missingBlobs().contains(blob.name())) {
+                confirmed.add(worker);
+            }
+        }
+        return confirmed;
+    }
+
+    /** Returns whether a replica of {@code blob} is on a live worker that does not report it missing. */
+    public boolean isReadable(Blob blob) {
+        for (String worker : blob.replicas()) {
+            if (!getState(worker).isSilent() && !reportsMissing(worker, blob)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether every replica of {@code blob} is confirmed gone: damaged, absent or on a removed worker. */
+    public boolean isLost(Blob blob) {
+        return blob.replicas().stream().allMatch(worker -> reportsMissing(worker, blob));
+    }
+
+    /** Returns a live worker on which to rebuild {@code blob}, if no replica is expected to become readable. */
+    public Optional<String> findRebuildTarget(Blob blob) {
+        for (String worker : blob.replicas()) {
+            if (!reportsMissing(worker, blob) && !getState(worker).isRepairDue()) {
+                return Optional.empty();
+            }
+        }
+        return blob.replicas().stream()
+                .filter(worker -> hasSpaceFor(worker, blob))
+                .findFirst();
+    }
+
+    /** Returns whether the listed replica of {@code blob} on {@code worker} exists or can be expected to. */
+    boolean isViable(String worker, Blob blob) {
+        MemberState state = getState(worker);
+        return state.acceptsData()
+                && !state.isRepairDue()
+                && (!reportsMissing(worker, blob) || hasSpaceFor(worker, blob));
+    }
+
+    boolean acceptsData(String worker) {
+        return getState(worker).acceptsData();
+    }
+
+    boolean hasSpaceFor(String worker, Blob blob) {
+        Heartbeat heartbeat = getState(worker).heartbeat();
+        return heartbeat != null && heartbeat.usableDiskBytes() >= blob.size();
+    }
+
+    private boolean reportsMissing(String worker, Blob blob) {
+        Heartbeat heartbeat = getState(worker).heartbeat();
+        return heartbeat != null && heartbeat.missingBlobs().contains(blob.name());
+    }
+
+    private MemberState getState(String worker) {
+        return states.getOrDefault(worker, UNKNOWN);
+    }
+
+    private record MemberState(
+            @Nullable Heartbeat heartbeat, boolean acceptsData, boolean isSilent, boolean isRepairDue) {}
+}

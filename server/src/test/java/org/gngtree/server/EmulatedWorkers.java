@@ -1,0 +1,194 @@
+package org.gngtree.server;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.CatalogUpdate;
+import org.gngtree.cluster.catalog.Registration;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.system.MutualTls;
+import org.gngtree.cluster.system.NettyTransport;
+import org.gngtree.cluster.system.SystemScheduler;
+import org.gngtree.cluster.system.TransportOptions;
+import org.gngtree.server.config.ClusterConfiguration;
+import org.gngtree.server.config.ConfigurationDirectory;
+import org.gngtree.server.config.NodeConfiguration;
+
+/**
+ * Workers that register, send heartbeats and follow the catalog, each on its own TLS connection. They share the decoded
+ * catalogs, so that 1,000 of them fit one process. They all register the address of worker-0, which never replies.
+ */
+final class EmulatedWorkers {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    final Tasks tasks = new Tasks(scheduler);
+
+    private final List<String> coordinatorAddresses;
+    private final String workerAddress;
+    private final TransportOptions transportOptions;
+    private final Memoizer<Long, Catalog> catalogsByRevision = new Memoizer<>();
+    private final Memoizer<Integer, Catalog> catalogsBySnapshotHash = new Memoizer<>();
+    private final List<Worker> runningWorkers = new ArrayList<>();
+    private final AtomicLong updateBytes = new AtomicLong();
+    private final AtomicLong maxSyncNanos = new AtomicLong();
+    private final AtomicLong maxSilentCount = new AtomicLong();
+    private final AtomicLong failureCount = new AtomicLong();
+    private final Set<String> stoppedNames = new HashSet<>();
+
+    EmulatedWorkers(Path configurationDirectory) throws IOException {
+        var configuration = ClusterConfiguration.read(configurationDirectory);
+        NodeConfiguration node = configuration.getNode("worker-0");
+        coordinatorAddresses = configuration.getNodes(NodeRole.COORDINATOR).stream()
+                .map(NodeConfiguration::getTransportAddress)
+                .toList();
+        workerAddress = node.getTransportAddress();
+        MutualTls tls =
+                MutualTls.create(new ConfigurationDirectory(configurationDirectory).readCredentials(node.name()));
+        transportOptions =
+                TransportOptions.createDefault(configuration.clusterId(), node.host() + ":0", node.host(), tls);
+        new NettyTransport(TransportOptions.createDefault(configuration.clusterId(), workerAddress, node.host(), tls))
+                .startListening((_, _) -> new CompletableFuture<>());
+    }
+
+    CatalogClient createClient() {
+        try {
+            return new CatalogClient(
+                    coordinatorAddresses,
+                    scheduler,
+                    new Rpc(workerAddress, new NettyTransport(transportOptions), tasks));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    void startWorkers(int workerCount) {
+        stoppedNames.clear();
+        for (int index = 0; index < workerCount; index++) {
+            runningWorkers.add(new Worker("worker-" + index));
+        }
+        runningWorkers.forEach(worker -> scheduler.startThread(worker::sendHeartbeats));
+    }
+
+    void stopWorkers(int maxCount) {
+        for (int index = 0; index < maxCount && !runningWorkers.isEmpty(); index++) {
+            Worker worker = runningWorkers.removeLast();
+            worker.isStopped = true;
+            stoppedNames.add(worker.name);
+        }
+    }
+
+    /** Has all workers fetch {@code revision} at once, as the end of a build does. */
+    void activateRevision(long revision) {
+        tasks.mapParallel(runningWorkers, runningWorkers.size(), worker -> worker.awaitRevision(revision));
+    }
+
+    boolean knowsAllMembers() {
+        int memberCount = runningWorkers.size() + coordinatorAddresses.size();
+        return runningWorkers.stream()
+                .allMatch(worker -> worker.catalog.members().size() == memberCount && worker.silentNodes.isEmpty());
+    }
+
+    boolean knowsStoppedWorkers() {
+        return runningWorkers.stream().allMatch(worker -> worker.silentNodes.containsAll(stoppedNames));
+    }
+
+    /** Describes and resets the counters. */
+    String takeStatistics() {
+        return "updates %6.1f MB, slowest sync %5.2f s, most silent nodes %4d, failures %d"
+                .formatted(
+                        updateBytes.getAndSet(0) / 1e6,
+                        maxSyncNanos.getAndSet(0) / 1e9,
+                        maxSilentCount.getAndSet(0),
+                        failureCount.getAndSet(0));
+    }
+
+    private Catalog applyUpdate(Catalog base, CatalogUpdate update) {
+        byte[] snapshot = update.snapshot();
+        Catalog catalog = base;
+        if (snapshot != null) {
+            updateBytes.addAndGet(snapshot.length);
+            catalog = catalogsBySnapshotHash.getValue(
+                    Arrays.hashCode(Arrays.copyOfRange(snapshot, snapshot.length - 4, snapshot.length)),
+                    () -> new CatalogUpdate(snapshot, 0, List.of()).applyTo(base, base));
+        }
+        for (byte[] entry : update.entries()) {
+            updateBytes.addAndGet(entry.length);
+            Catalog previous = catalog;
+            catalog = catalogsByRevision.getValue(
+                    previous.revision() + 1,
+                    () -> new CatalogUpdate(null, previous.revision(), List.of(entry)).applyTo(previous, previous));
+        }
+        return catalog;
+    }
+
+    private final class Worker {
+        private final String name;
+        private final CatalogClient client = createClient();
+        private final ReentrantLock syncLock = new ReentrantLock();
+        private volatile Catalog catalog = Catalog.EMPTY;
+        private volatile Set<String> silentNodes = Set.of();
+        private volatile boolean isStopped;
+
+        Worker(String name) {
+            this.name = name;
+        }
+
+        void sendHeartbeats() {
+            while (!isStopped) {
+                failureCount.addAndGet(Tasks.tryAction("Heartbeat", this::synchronizeAndRegister) ? 0 : 1);
+                tasks.sleep(Heartbeat.getInterval(catalog.members().size()));
+            }
+        }
+
+        boolean awaitRevision(long revision) {
+            while (catalog.revision() < revision) {
+                synchronize(revision, false);
+            }
+            return true;
+        }
+
+        private void synchronizeAndRegister() {
+            synchronize(Long.MAX_VALUE, true);
+            if (!catalog.members().containsKey(name)) {
+                var descriptor = new NodeDescriptor(name, NodeRole.WORKER, "zone", workerAddress, "https://" + name);
+                awaitRevision(client.callLeader(LeaderMethods.REGISTER, new Registration(descriptor, 2)));
+            }
+        }
+
+        private void synchronize(long revision, boolean hasHeartbeat) {
+            syncLock.lock();
+            try {
+                if (catalog.revision() < revision) {
+                    long startNanos = System.nanoTime();
+                    LeaderMethods.SyncReply reply = client.requestUpdate(new LeaderMethods.SyncRequest(
+                            catalog.revision(),
+                            catalog.historyHash(),
+                            catalog.revision() == 0,
+                            hasHeartbeat ? new Heartbeat(name, 1L << 50, catalog.revision(), Set.of()) : null,
+                            Set.of()));
+                    maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
+                    maxSilentCount.accumulateAndGet(reply.silentNodes().size(), Math::max);
+                    silentNodes = reply.silentNodes();
+                    catalog = applyUpdate(catalog, reply.update());
+                }
+            } finally {
+                syncLock.unlock();
+            }
+        }
+    }
+}
