@@ -68,7 +68,7 @@ public final class ClusterNode {
         LabelStore labelStore = new LabelStore(node, store, replicator);
         labelStore.registerHandlers();
         new FileLoader(node, runtime.importSources(), chunkWriter, labelStore).registerHandlers();
-        new SearchService(node, store, shards).registerHandlers();
+        new SearchService(node, store, shards, manifests).registerHandlers();
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(
                 node,

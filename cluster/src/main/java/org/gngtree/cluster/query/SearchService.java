@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -13,6 +14,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
@@ -51,10 +53,12 @@ public final class SearchService {
     private final NodeContext node;
     private final BlobStore store;
     private final ShardCache shards;
+    private final ManifestCache manifests;
     private final SearchQueue interactiveQueue;
     private final SearchQueue largeQueue;
 
-    public SearchService(NodeContext node, BlobStore store, ShardCache shards) {
+    public SearchService(NodeContext node, BlobStore store, ShardCache shards, ManifestCache manifests) {
+        this.manifests = manifests;
         this.node = node;
         this.store = store;
         this.shards = shards;
@@ -109,13 +113,19 @@ public final class SearchService {
             names.add(BlobNames.getShardName(request.buildId(), index));
         }
         return shards.startWithShards(names, open -> {
+                    Optional<ManifestCache.LoadedManifest> manifest =
+                            manifests.findManifest(node.getCatalog(), request.buildId());
                     List<SearchTask> tasks = new ArrayList<>();
                     for (Probe probe : request.probes()) {
                         Predicate<SearchCounts> shouldCancel = probe.query() instanceof Query.Knn
                                 ? isExpired
                                 : isExpired.or(counts -> isTooLarge.test(probe.query(), counts));
-                        tasks.add(new SearchTask(
-                                selectShards(probe, allShards, open), probe.query(), probe.bound(), shouldCancel));
+                        SearchTask task = new SearchTask(
+                                selectShards(probe, allShards, open), probe.query(), probe.bound(), shouldCancel);
+                        tasks.add(
+                                manifest.isPresent()
+                                        ? task.withRouter(manifest.get().router(), probe.shards())
+                                        : task);
                     }
                     return startSlices(tasks, queue);
                 })

@@ -55,8 +55,8 @@ public final class ManifestCache {
 
     /** Returns the same manifest as {@link #getManifest} if it is already loaded. Does not block. */
     public Optional<LoadedManifest> findManifest(Catalog catalog, long buildId) {
-        return manifests.findValue(new ManifestKey(
-                buildId, catalog.requireBlob(BlobNames.getManifestName(buildId)).checksum()));
+        return Optional.ofNullable(catalog.blobs().get(BlobNames.getManifestName(buildId)))
+                .flatMap(blob -> manifests.findValue(new ManifestKey(buildId, blob.checksum())));
     }
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
