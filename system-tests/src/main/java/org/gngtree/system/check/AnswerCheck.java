@@ -1,12 +1,14 @@
 package org.gngtree.system.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
@@ -34,9 +36,9 @@ final class AnswerCheck {
     }
 
     void checkAnswers(History history) {
-        for (Operation operation : history.findOperations(OperationType.QUERY)) {
+        for (Operation operation : history.findOperations(OperationType.QUERY, OperationType.QUERY_BATCH)) {
             if (operation.hasSucceeded()) {
-                registerAnswer(operation);
+                registerAnswers(operation);
             }
         }
         latestVersionsByEndpoint.forEach((endpoint, readings) ->
@@ -69,9 +71,26 @@ final class AnswerCheck {
         }
     }
 
-    private void registerAnswer(Operation operation) {
-        QueryRequest query = operation.parseBody(QueryRequest.class);
-        Answer answer = operation.parseReply(Answer.class);
+    private void registerAnswers(Operation operation) {
+        List<QueryRequest> queries = operation.parseQueries();
+        List<Answer> answers = operation.parseAnswers();
+        if (operation.hasType(OperationType.QUERY_BATCH)) {
+            report.countCase(Property.EXACT_BATCHES);
+            List<Long> answerVersions = answers.stream().map(Answer::version).toList();
+            if (answers.size() != queries.size() || Set.copyOf(answerVersions).size() != 1) {
+                report.addViolation(
+                        Property.EXACT_BATCHES,
+                        "%d queries got answers from the versions %s %s"
+                                .formatted(queries.size(), answerVersions, operation.describeExchange()));
+                return;
+            }
+        }
+        for (int index = 0; index < queries.size(); index++) {
+            registerAnswer(operation, queries.get(index), answers.get(index));
+        }
+    }
+
+    private void registerAnswer(Operation operation, QueryRequest query, Answer answer) {
         report.countCase(Property.VERSION_ORDER);
         if ((query.version() != null && answer.version() != query.version())
                 || (query.minVersion() != null && answer.version() < query.minVersion())) {
@@ -107,8 +126,12 @@ final class AnswerCheck {
     /** Checks the answers to one query from the versions that consist of {@code rows}. */
     private void compareAnswers(DatasetRows rows, String queryKey, List<Comparison> comparisons) {
         QueryRequest query = comparisons.getFirst().query();
-        Property property =
-                Property.valueOf("EXACT_" + Objects.requireNonNull(query.type()).toUpperCase(Locale.ROOT));
+        List<Property> properties = new ArrayList<>();
+        properties.add(
+                Property.valueOf("EXACT_" + Objects.requireNonNull(query.type()).toUpperCase(Locale.ROOT)));
+        if (query.limit() != null) {
+            properties.add(Property.EXACT_PAGES);
+        }
         ReferenceScan scan = new ReferenceScan(query);
         for (RowSegment segment : rows.segments()) {
             scan.addHits(Objects.requireNonNull(
@@ -117,10 +140,32 @@ final class AnswerCheck {
         for (Comparison comparison : comparisons) {
             // An empty answer is checked too, but proves too little to count as a case.
             if (comparison.answer().ids().length > 0) {
-                report.countCase(property);
+                properties.forEach(report::countCase);
             }
             scan.findDifference(comparison.answer())
-                    .ifPresent(difference -> report.addViolation(property, comparison.describeDifference(difference)));
+                    .ifPresent(difference -> properties.forEach(
+                            property -> report.addViolation(property, comparison.describeDifference(difference))));
+            compareLabels(rows, comparison);
+        }
+    }
+
+    private void compareLabels(DatasetRows rows, Comparison comparison) {
+        List<String> expected = null;
+        if (rows.segments().stream().anyMatch(segment -> segment.rows().labelled())) {
+            expected = Arrays.stream(comparison.answer().ids())
+                    .mapToObj(id -> rows.findSegment(id)
+                            .map(segment -> segment.rows().getLabel(id - segment.firstId()))
+                            .orElse(""))
+                    .toList();
+            if (expected.stream().anyMatch(label -> !label.isEmpty())) {
+                report.countCase(Property.EXACT_LABELS);
+            }
+        }
+        if (!Objects.equals(expected, comparison.answer().labels())) {
+            report.addViolation(
+                    Property.EXACT_LABELS,
+                    comparison.describeDifference("labels are %.300s, expected %.300s"
+                            .formatted(comparison.answer().labels(), expected)));
         }
     }
 

@@ -39,6 +39,7 @@ final class AppendCheck {
         }
         history.findAudit(OperationType.GET_DATASET)
                 .ifPresent(audit -> appends.stream()
+                        .filter(append -> !append.getFirstAttempt().hasType(OperationType.REMOVE_FILE))
                         .filter(append -> isAcknowledgedBefore(append, audit))
                         .forEach(_ -> report.countCase(Property.DURABLE_APPENDS)));
     }

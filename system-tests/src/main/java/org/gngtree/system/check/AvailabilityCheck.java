@@ -13,7 +13,7 @@ final class AvailabilityCheck {
 
     static void checkWindow(History history, AvailabilityWindow window, ErrorCheck errors, Report report) {
         int successCount = 0;
-        for (Call call : history.findCalls(OperationType.QUERY)) {
+        for (Call call : history.findCalls(OperationType.QUERY, OperationType.QUERY_BATCH)) {
             List<Operation> attempts = call.attempts().stream()
                     .filter(window::containsOperation)
                     .filter(attempt -> attempt.hasSucceeded() || !errors.concernsRetiredVersion(attempt))

@@ -3,6 +3,7 @@ package org.gngtree.system.check;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
@@ -12,6 +13,16 @@ public record DatasetRows(int dimension, List<RowSegment> segments) implements R
     DatasetRows withSegment(RowSegment segment) {
         return new DatasetRows(
                 dimension, Stream.concat(segments.stream(), Stream.of(segment)).toList());
+    }
+
+    DatasetRows withoutFile(long fileId) {
+        return new DatasetRows(
+                dimension,
+                segments.stream().filter(segment -> segment.fileId() != fileId).toList());
+    }
+
+    Optional<RowSegment> findSegment(long rowId) {
+        return segments.stream().filter(segment -> segment.containsRow(rowId)).findFirst();
     }
 
     @Override

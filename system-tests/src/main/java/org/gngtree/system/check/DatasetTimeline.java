@@ -8,6 +8,7 @@ import org.gngtree.system.history.Call;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
+import org.gngtree.system.history.Request;
 import org.gngtree.system.history.RowBatch;
 
 /**
@@ -16,26 +17,42 @@ import org.gngtree.system.history.RowBatch;
  */
 final class DatasetTimeline {
     private final List<Call> changes;
+    private final DatasetRows appendedRows;
 
     /** The state before each change, and the state after the last one, which may be unacknowledged. */
     private final List<DatasetRows> states = new ArrayList<>();
 
     DatasetTimeline(History history) {
-        changes = history.findCalls(OperationType.GENERATE, OperationType.COMMIT_IMPORT).stream()
-                .filter(call -> !call.wasRefused())
-                .toList();
+        changes =
+                history
+                        .findCalls(OperationType.GENERATE, OperationType.COMMIT_IMPORT, OperationType.REMOVE_FILE)
+                        .stream()
+                        .filter(call -> !call.wasRefused())
+                        .toList();
         RowBatch existingRows = history.header().existingRows();
-        states.add(new DatasetRows(
+        DatasetRows appended = new DatasetRows(
                 history.header().dimension(),
-                existingRows == null ? List.of() : List.of(new RowSegment(0, existingRows))));
-        long nextId = states.getFirst().getRowCount();
+                existingRows == null ? List.of() : List.of(new RowSegment(1, 0, existingRows)));
+        states.add(appended);
         for (Call change : changes) {
-            RowSegment segment = new RowSegment(
-                    nextId,
-                    Objects.requireNonNull(change.getFirstAttempt().request().rows()));
-            states.add(states.getLast().withSegment(segment));
-            nextId = segment.getEndId();
+            Request request = change.getFirstAttempt().request();
+            if (request.type() == OperationType.REMOVE_FILE) {
+                states.add(states.getLast().withoutFile(Objects.requireNonNull(request.target())));
+            } else {
+                RowSegment segment = new RowSegment(
+                        appended.segments().size() + 1L,
+                        appended.getRowCount(),
+                        Objects.requireNonNull(request.rows()));
+                appended = appended.withSegment(segment);
+                states.add(states.getLast().withSegment(segment));
+            }
         }
+        appendedRows = appended;
+    }
+
+    /** Returns every row that was ever appended, removed ones included. */
+    DatasetRows getAppendedRows() {
+        return appendedRows;
     }
 
     List<Call> getChanges() {

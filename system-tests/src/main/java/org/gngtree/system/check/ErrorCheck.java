@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gngtree.api.BuildStatus;
-import org.gngtree.api.QueryRequest;
 import org.gngtree.system.history.Call;
 import org.gngtree.system.history.History;
 import org.gngtree.system.history.Operation;
@@ -58,12 +57,14 @@ final class ErrorCheck {
 
     /** Returns whether the operation asked for a version that retention may have removed by then. */
     boolean concernsRetiredVersion(Operation operation) {
-        Long version = operation.hasType(OperationType.QUERY)
-                ? operation.parseBody(QueryRequest.class).version()
+        Long version = operation.hasType(OperationType.QUERY) || operation.hasType(OperationType.QUERY_BATCH)
+                ? operation.parseQueries().getFirst().version()
                 : operation.request().target();
-        if (version == null) {
-            return false;
-        }
+        return version != null && mayBeRetired(version, operation);
+    }
+
+    /** Returns whether retention may have removed {@code version} before {@code operation} returned. */
+    boolean mayBeRetired(long version, Operation operation) {
         long successorCount = firstRequestMicrosByVersion.tailMap(version, false).values().stream()
                 .filter(invokedMicros -> invokedMicros < operation.completedMicros())
                 .count();
@@ -72,15 +73,22 @@ final class ErrorCheck {
 
     private boolean isLegitimateRefusal(Operation operation) {
         return switch (operation.request().type()) {
-            case QUERY, VERIFY -> operation.status() == 404 && concernsRetiredVersion(operation);
+            case QUERY, QUERY_BATCH, VERIFY -> operation.status() == 404 && concernsRetiredVersion(operation);
             case CANCEL_BUILD -> operation.status() == 409;
             case ABORT_IMPORT -> operation.status() == 404;
+            // FileCheck and ScheduleCheck decide whether these are deserved.
+            case GET_ROW, GET_SCHEDULE, SET_SCHEDULE -> operation.status() == 404;
             case BEGIN_IMPORT,
                     UPLOAD_CHUNK,
                     COMMIT_IMPORT,
                     GENERATE,
                     GET_DATASET,
-                    GET_ROW,
+                    UPLOAD_LABELS,
+                    LOAD_FILE,
+                    REMOVE_FILE,
+                    LIST_FILES,
+                    GENERATE_SCHEDULED_DATASET,
+                    DELETE_SCHEDULE,
                     ROLLBACK,
                     SUBMIT_BUILD,
                     GET_BUILD,

@@ -24,6 +24,11 @@ public final class HistoryChecker {
     public static Report checkHistory(History history, CheckOptions options, DigestOracle oracle) throws IOException {
         Report report = new Report();
         report.addNote(summarizeOperations(history));
+        report.addNote("successes by request: "
+                + history.operations().stream()
+                        .filter(Operation::hasSucceeded)
+                        .collect(Collectors.groupingBy(
+                                operation -> operation.request().type(), TreeMap::new, Collectors.counting())));
 
         EarlierBuilds earlierBuilds = EarlierBuilds.read(history);
         boolean isRebuild = history.header().existingRows() != null;
@@ -31,6 +36,10 @@ public final class HistoryChecker {
             report.addNote("one rebuild of an existing dataset; the digest's reference is the earlier build");
             report.skipProperty(Property.DURABLE_APPENDS);
             report.expectSingleCase(Property.REPRODUCIBLE_DIGEST, Property.DURABLE_BUILDS, Property.IDEMPOTENT_RETRIES);
+        }
+
+        if (!history.header().extended()) {
+            Property.EXTENDED_PROPERTIES.forEach(report::skipProperty);
         }
 
         DatasetTimeline timeline = new DatasetTimeline(history);
@@ -54,6 +63,12 @@ public final class HistoryChecker {
             report.skipProperty(Property.AVAILABLE_QUERIES);
         }
         options.windows().forEach(window -> AvailabilityCheck.checkWindow(history, window, errors, report));
+
+        FileCheck files = new FileCheck(history, timeline, errors, report);
+        files.checkFileLists();
+        files.checkRowReads(builds);
+        files.countBuildsAfterRemovals(committedBuilds.values());
+        new ScheduleCheck(history, report).checkSchedule(oracle);
 
         checkFiles(options.listings(), committedBuilds.keySet(), report);
         new AnswerCheck(versions.getVersions(), timeline, report).checkAnswers(history);

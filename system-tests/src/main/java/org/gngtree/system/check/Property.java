@@ -1,5 +1,7 @@
 package org.gngtree.system.check;
 
+import java.util.List;
+
 /** What the checker tests, each with the number of cases below which a history proves too little. */
 public enum Property {
     ATOMIC_VERSIONS("P1", "every version is one committed build, and never changes", 50),
@@ -9,13 +11,23 @@ public enum Property {
     EXACT_KNN("P3", "a kNN answer equals the full scan of its version", 30),
     EXACT_RADIUS("P3", "a radius answer equals the full scan of its version", 10),
     EXACT_BOX("P3", "a box answer equals the full scan of its version", 10),
+    EXACT_BATCHES("P3", "a batch has one exact answer per query, all from one version", 10),
+    EXACT_PAGES("P3", "a page holds the hits with the smallest ids above after_id", 10),
+    EXACT_LABELS("P3", "an answer has the imported label of each hit", 10),
+    EXACT_ROWS("P3", "a read by id returns the imported values, or 404 for a row that is absent", 30),
     EXPLICIT_ERRORS("P3", "an error is a problem object: 503, or a 4xx that the request deserves", 0),
     AVAILABLE_QUERIES("P1", "queries succeed in the given time windows", 10),
     REPRODUCIBLE_DIGEST("P4", "a committed digest equals that of the reference build", 2),
     DURABLE_APPENDS("P5", "an acknowledged import or generate stays, whole and once", 2),
+    REMOVED_FILES("P2", "the file list follows each append and removal, and later builds omit removed rows", 1),
+    SCHEDULED_BUILDS("P5", "each due time has at most one build, which commits, and none is passed over", 1),
     DURABLE_BUILDS("P5", "an acknowledged build stays listed, and commits unless it is cancelled", 2),
     IDEMPOTENT_RETRIES("P5", "a repeated submission or import creates one build or session", 2),
     MONOTONIC_PROGRESS("P5", "progress and state never go backwards, across all clients", 30);
+
+    /** The properties that need the extended workload. Their violations count in any history. */
+    static final List<Property> EXTENDED_PROPERTIES =
+            List.of(EXACT_BATCHES, EXACT_PAGES, EXACT_LABELS, EXACT_ROWS, REMOVED_FILES, SCHEDULED_BUILDS);
 
     private final String promise;
     private final String description;

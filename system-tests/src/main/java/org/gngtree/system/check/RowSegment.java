@@ -6,8 +6,12 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.formats.RowGenerator;
 import org.gngtree.system.history.RowBatch;
 
-/** The rows of one append, which have consecutive ids from {@code firstId}. */
-public record RowSegment(long firstId, RowBatch rows) {
+/** The rows of one append, which form one file and have consecutive ids from {@code firstId}. */
+public record RowSegment(long fileId, long firstId, RowBatch rows) {
+    boolean containsRow(long id) {
+        return id >= firstId && id < getEndId();
+    }
+
     long getEndId() {
         return firstId + rows.rowCount();
     }

@@ -12,6 +12,7 @@ import org.gngtree.system.history.RowBatch;
 import org.gngtree.system.workload.Workload;
 import org.gngtree.system.workload.WorkloadOptions;
 import org.gngtree.system.workload.WriteOptions;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,6 +54,19 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Seed of the rows and of the clients' choices.")
     long seed = 1;
 
+    @Option(
+            names = "--extended",
+            description = "Also use labels, file removal, batches, pages, row reads and a schedule.")
+    boolean extended;
+
+    @Option(
+            names = "--worker-file",
+            description =
+                    "With --extended, the workers also import this path. On each of them it must hold the output of "
+                            + "'gngtree generate' for skewed rows with --append-rows, --seed and --dimension.")
+    @Nullable
+    String workerFile;
+
     @Override
     public Integer call() throws IOException, InterruptedException, TimeoutException {
         WorkloadOptions options = common.createWorkloadOptions(
@@ -60,8 +74,10 @@ final class RecordCommand implements Callable<Integer> {
                 new RowBatch(seed, 0, rowCount),
                 clientCount - Workload.CONTROL_CLIENT_COUNT,
                 writeTimeoutSeconds);
-        WriteOptions writes = new WriteOptions(appendRowCount, leafSize, Duration.ofSeconds(writeIntervalSeconds));
-        try (HistoryWriter writer = new HistoryWriter(common.output, HistoryHeader.create(dataset, common.dimension));
+        WriteOptions writes = new WriteOptions(
+                appendRowCount, leafSize, Duration.ofSeconds(writeIntervalSeconds), extended, workerFile);
+        try (HistoryWriter writer =
+                        new HistoryWriter(common.output, HistoryHeader.create(dataset, common.dimension, extended));
                 Workload workload = new Workload(common.createAccess(), options, writes, writer)) {
             RecorderOptions.printStage("building the first version of dataset " + dataset);
             workload.startClients();

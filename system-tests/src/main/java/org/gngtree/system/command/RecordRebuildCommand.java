@@ -46,9 +46,9 @@ final class RecordRebuildCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, TimeoutException {
-        RowBatch rows = new RowBatch(distribution, seed, 0, rowCount);
+        RowBatch rows = new RowBatch(distribution, seed, 0, rowCount, false);
         WorkloadOptions options = common.createWorkloadOptions(dataset, rows, queryClientCount, writeTimeoutSeconds);
-        HistoryHeader header = HistoryHeader.create(dataset, common.dimension).withExistingRows(rows);
+        HistoryHeader header = HistoryHeader.createForRebuild(dataset, common.dimension, rows);
         try (HistoryWriter writer = new HistoryWriter(common.output, header);
                 RebuildWorkload workload =
                         new RebuildWorkload(common.createAccess(), options, writer, RecorderOptions::printStage)) {

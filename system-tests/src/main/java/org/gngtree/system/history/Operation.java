@@ -1,10 +1,15 @@
 package org.gngtree.system.history;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.gngtree.api.Answer;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -89,9 +94,33 @@ public record Operation(
     public Optional<DatasetStatus> parseDataset() {
         boolean returnsDataset = hasType(OperationType.COMMIT_IMPORT)
                 || hasType(OperationType.GENERATE)
+                || hasType(OperationType.REMOVE_FILE)
                 || hasType(OperationType.GET_DATASET)
                 || hasType(OperationType.ROLLBACK);
         return returnsDataset && hasSucceeded() ? Optional.of(parseReply(DatasetStatus.class)) : Optional.empty();
+    }
+
+    /** Returns the files in the reply of a successful {@link OperationType#LIST_FILES}. */
+    public List<ImportedFile> parseFiles() {
+        return parseReply(FileList.class).files();
+    }
+
+    /** Returns the answers in the reply of a successful query or batch. */
+    public List<Answer> parseAnswers() {
+        return hasType(OperationType.QUERY)
+                ? List.of(parseReply(Answer.class))
+                : parseReply(AnswerList.class).answers();
+    }
+
+    /** Returns the query, or the queries of a batch with the batch's version and min_version. */
+    public List<QueryRequest> parseQueries() {
+        if (hasType(OperationType.QUERY)) {
+            return List.of(parseBody(QueryRequest.class));
+        }
+        QueryBatchRequest batch = parseBody(QueryBatchRequest.class);
+        return Objects.requireNonNull(batch.queries()).stream()
+                .map(query -> query.withVersion(batch.version()).withMinVersion(batch.minVersion()))
+                .toList();
     }
 
     /** Returns enough detail to find this operation in the history file. */
@@ -101,4 +130,8 @@ public record Operation(
     }
 
     private record BuildList(List<BuildStatus> builds) {}
+
+    private record FileList(List<ImportedFile> files) {}
+
+    private record AnswerList(List<Answer> answers) {}
 }

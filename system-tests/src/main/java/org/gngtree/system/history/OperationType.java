@@ -4,9 +4,13 @@ package org.gngtree.system.history;
 public enum OperationType {
     BEGIN_IMPORT,
     UPLOAD_CHUNK,
+    UPLOAD_LABELS,
+    LOAD_FILE,
     COMMIT_IMPORT,
     ABORT_IMPORT,
     GENERATE,
+    REMOVE_FILE,
+    LIST_FILES,
     GET_DATASET,
     GET_ROW,
     ROLLBACK,
@@ -15,5 +19,10 @@ public enum OperationType {
     LIST_BUILDS,
     CANCEL_BUILD,
     QUERY,
-    VERIFY
+    QUERY_BATCH,
+    VERIFY,
+    GENERATE_SCHEDULED_DATASET,
+    SET_SCHEDULE,
+    GET_SCHEDULE,
+    DELETE_SCHEDULE
 }

@@ -6,7 +6,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * What a client sends.
  *
- * @param target the build id, version or row id in {@code path}, if any
+ * @param target the build id, version, row id or file id in {@code path}, if any
  * @param rows the rows that the request uploads or appends
  */
 public record Request(

@@ -6,11 +6,11 @@ import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
 
 /** A range of generated rows. A history stores this description instead of the values. */
-public record RowBatch(String distribution, long seed, long firstRow, long rowCount) {
+public record RowBatch(String distribution, long seed, long firstRow, long rowCount, boolean labelled) {
     public static final String DEFAULT_DISTRIBUTION = "skewed";
 
     public RowBatch(long seed, long firstRow, long rowCount) {
-        this(DEFAULT_DISTRIBUTION, seed, firstRow, rowCount);
+        this(DEFAULT_DISTRIBUTION, seed, firstRow, rowCount, false);
     }
 
     public RowGenerator createGenerator(int dimension) {
@@ -30,6 +30,16 @@ public record RowBatch(String distribution, long seed, long firstRow, long rowCo
 
     /** Returns {@code sliceRowCount} rows that start {@code offset} rows into this batch. */
     public RowBatch getSlice(long offset, long sliceRowCount) {
-        return new RowBatch(distribution, seed, firstRow + offset, sliceRowCount);
+        return new RowBatch(distribution, seed, firstRow + offset, sliceRowCount, labelled);
+    }
+
+    public RowBatch withLabels() {
+        return new RowBatch(distribution, seed, firstRow, rowCount, true);
+    }
+
+    /** Returns the label of a row, which is empty if the batch has none. Labels need escapes in JSON and vary in size. */
+    public String getLabel(long offset) {
+        long rowNumber = firstRow + offset;
+        return labelled ? "\"Präparat\"\t" + rowNumber + "\\".repeat((int) (rowNumber % 7)) : "";
     }
 }

@@ -2,10 +2,13 @@ package org.gngtree.system.workload;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.gngtree.api.Answer;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.Request;
@@ -18,58 +21,93 @@ final class QueryClient {
     /** Longer than the 30 s after which a node must fail a query explicitly. */
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(40);
 
+    private static final int MAX_BATCH_SIZE = 12;
+    private static final int PAGE_SIZE = 40;
+
     private final String name;
     private final Session session;
     private final QueryPool pool;
     private final List<String> ownEndpoints;
+    private final long firstVersion;
     private final Random random;
 
-    private QueryClient(String name, Session session, QueryPool pool, List<String> ownEndpoints) {
+    /** The client asks for no version below {@code firstVersion}. */
+    QueryClient(String name, Session session, QueryPool pool, List<String> ownEndpoints, long firstVersion) {
         this.name = name;
         this.session = session;
         this.pool = pool;
         this.ownEndpoints = ownEndpoints;
+        this.firstVersion = firstVersion;
         this.random = session.options().createRandom(name);
     }
 
-    /** Starts all query clients. They ask for no version below {@code firstVersion}. */
+    /** Starts the clients that send single queries. */
     static void startClients(Session session, QueryPool pool, long firstVersion) {
         int clientCount = session.options().queryClientCount();
         Duration interval =
                 Duration.ofNanos((long) (1e9 * clientCount / session.options().queriesPerSecond()));
         for (int index = 0; index < clientCount; index++) {
-            QueryClient client =
-                    new QueryClient("query-" + index, session, pool, session.assignEndpoints(index, clientCount));
-            session.threads().startClient(client.name, interval, () -> client.runQuery(firstVersion));
+            QueryClient client = new QueryClient(
+                    "query-" + index, session, pool, session.assignEndpoints(index, clientCount), firstVersion);
+            session.threads().startClient(client.name, interval, client::runQuery);
         }
     }
 
-    private void runQuery(long firstVersion) throws InterruptedException {
-        long latestVersion = session.state().getLatestVersion();
-        Recorder recorder = session.recorder();
+    void runBatch() throws InterruptedException {
+        List<QueryRequest> queries = Stream.generate(() -> pool.chooseQuery(pool.chooseProbe(random), random))
+                .limit(1 + random.nextInt(MAX_BATCH_SIZE))
+                .toList();
+        QueryRequest first = chooseVersion(queries.getFirst());
+        sendWithFailover(
+                session.requests().runBatch(new QueryBatchRequest(queries, first.version(), first.minVersion(), null)));
+    }
+
+    /** Reads all hits of a range query page by page, as the API's documentation describes. */
+    void readPages() throws InterruptedException {
+        QueryRequest query = pool.chooseQuery(pool.chooseProbe(random), random);
+        if (query.k() != null || query.limit() != null) {
+            return;
+        }
+        Operation page = sendWithFailover(session.requests().runQuery(query.withPage(null, PAGE_SIZE)));
+        while (page.hasSucceeded() && page.parseReply(Answer.class).ids().length == PAGE_SIZE) {
+            Answer answer = page.parseReply(Answer.class);
+            long afterId = Arrays.stream(answer.ids()).max().orElseThrow();
+            page = sendWithFailover(session.requests()
+                    .runQuery(query.withVersion(answer.version()).withPage(afterId, PAGE_SIZE)));
+        }
+    }
+
+    private void runQuery() throws InterruptedException {
         int probeIndex = pool.chooseProbe(random);
-        QueryRequest query = pool.chooseQuery(probeIndex, random);
-        Request request = session.requests()
-                .runQuery(
-                        switch (random.nextInt(8)) {
-                            case 0 -> query.withVersion(latestVersion);
-                            case 1 -> query.withVersion(Math.max(firstVersion, latestVersion - 1));
-                            case 2, 3 -> query.withMinVersion(latestVersion);
-                            default -> query;
-                        });
+        Operation operation =
+                sendWithFailover(session.requests().runQuery(chooseVersion(pool.chooseQuery(probeIndex, random))));
+        if (operation.hasSucceeded()) {
+            pool.registerAnswer(probeIndex, operation.parseReply(Answer.class));
+        }
+    }
+
+    private QueryRequest chooseVersion(QueryRequest query) {
+        long latestVersion = session.state().getLatestVersion();
+        return switch (random.nextInt(8)) {
+            case 0 -> query.withVersion(latestVersion);
+            case 1 -> query.withVersion(Math.max(firstVersion, latestVersion - 1));
+            case 2, 3 -> query.withMinVersion(latestVersion);
+            default -> query;
+        };
+    }
+
+    /** Returns the attempt that succeeded or was refused, or else the one on the last endpoint. */
+    private Operation sendWithFailover(Request request) throws InterruptedException {
+        Recorder recorder = session.recorder();
         List<String> endpoints = new ArrayList<>(recorder.getEndpoints());
         Collections.shuffle(endpoints, random);
         List<String> candidates = recorder.selectEndpoints(ownEndpoints);
         Collections.swap(endpoints, 0, endpoints.indexOf(candidates.get(random.nextInt(candidates.size()))));
         long callId = recorder.createCallId();
-        for (String endpoint : endpoints) {
-            Operation operation = recorder.sendRequest(name, callId, endpoint, request, QUERY_TIMEOUT);
-            if (operation.hasSucceeded()) {
-                pool.registerAnswer(probeIndex, operation.parseReply(Answer.class));
-            }
-            if (operation.hasSucceeded() || operation.wasRefused()) {
-                return;
-            }
-        }
+        Operation operation;
+        do {
+            operation = recorder.sendRequest(name, callId, endpoints.removeFirst(), request, QUERY_TIMEOUT);
+        } while (!operation.hasSucceeded() && !operation.wasRefused() && !endpoints.isEmpty());
+        return operation;
     }
 }

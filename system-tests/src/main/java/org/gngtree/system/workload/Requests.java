@@ -1,10 +1,18 @@
 package org.gngtree.system.workload;
 
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.LoadRequest;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.system.history.HistoryHeader;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 import org.gngtree.system.history.Request;
@@ -16,11 +24,13 @@ import tools.jackson.databind.JsonNode;
 public final class Requests {
 
     private final String datasetPath;
+    private final String scheduledDatasetPath;
     private final int dimension;
 
     public Requests(String dataset, int dimension) {
 
         this.datasetPath = "/v1/datasets/" + dataset;
+        this.scheduledDatasetPath = datasetPath + HistoryHeader.SCHEDULED_DATASET_SUFFIX;
         this.dimension = dimension;
     }
 
@@ -34,6 +44,20 @@ public final class Requests {
         return new Request(OperationType.UPLOAD_CHUNK, "PUT", path, null, null, null, rows);
     }
 
+    public Request uploadLabels(long importId, int chunkIndex, RowBatch rows) {
+        String path = "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels";
+        JsonNode body = toJson(new ChunkLabels(
+                LongStream.range(0, rows.rowCount()).mapToObj(rows::getLabel).toList()));
+        return new Request(OperationType.UPLOAD_LABELS, "PUT", path, null, null, body, null);
+    }
+
+    public Request loadFile(long importId, String location, long rowCount) {
+        JsonNode body =
+                toJson(Map.of("files", List.of(new LoadRequest.SourceFile(location, location, null, rowCount))));
+        return new Request(
+                OperationType.LOAD_FILE, "POST", "/v1/imports/" + importId + "/load", null, null, body, null);
+    }
+
     public Request commitImport(long importId, int chunkCount, RowBatch rows) {
         String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
         return new Request(OperationType.COMMIT_IMPORT, "POST", path, null, null, null, rows);
@@ -45,8 +69,16 @@ public final class Requests {
 
     /** {@code rows} must start at row 0. */
     public Request generateRows(RowBatch rows) {
-        JsonNode body = toJson(new GenerateRequest(rows.rowCount(), rows.distribution(), rows.seed(), dimension, null));
-        return new Request(OperationType.GENERATE, "POST", datasetPath + "/generate", null, createKey(), body, rows);
+        return createGeneration(OperationType.GENERATE, datasetPath, rows);
+    }
+
+    public Request removeFile(long fileId) {
+        return new Request(
+                OperationType.REMOVE_FILE, "DELETE", datasetPath + "/files/" + fileId, fileId, createKey(), null, null);
+    }
+
+    public Request listFiles() {
+        return createWithoutBody(OperationType.LIST_FILES, "GET", datasetPath + "/files", null);
     }
 
     public Request getDataset() {
@@ -83,8 +115,39 @@ public final class Requests {
         return new Request(OperationType.QUERY, "POST", datasetPath + "/query", null, null, toJson(query), null);
     }
 
+    public Request runBatch(QueryBatchRequest batch) {
+        return new Request(
+                OperationType.QUERY_BATCH, "POST", datasetPath + "/query-batch", null, null, toJson(batch), null);
+    }
+
     public Request verifyVersion(long version) {
         return createWithoutBody(OperationType.VERIFY, "POST", datasetPath + "/verify?version=" + version, version);
+    }
+
+    public Request generateScheduledDataset(RowBatch rows) {
+        return createGeneration(OperationType.GENERATE_SCHEDULED_DATASET, scheduledDatasetPath, rows);
+    }
+
+    public Request setSchedule(ScheduleRequest schedule) {
+        return new Request(
+                OperationType.SET_SCHEDULE, "PUT", getSchedulePath(), null, createKey(), toJson(schedule), null);
+    }
+
+    public Request getSchedule() {
+        return createWithoutBody(OperationType.GET_SCHEDULE, "GET", getSchedulePath(), null);
+    }
+
+    public Request deleteSchedule() {
+        return new Request(OperationType.DELETE_SCHEDULE, "DELETE", getSchedulePath(), null, createKey(), null, null);
+    }
+
+    private String getSchedulePath() {
+        return scheduledDatasetPath + "/schedule";
+    }
+
+    private Request createGeneration(OperationType type, String path, RowBatch rows) {
+        JsonNode body = toJson(new GenerateRequest(rows.rowCount(), rows.distribution(), rows.seed(), dimension, null));
+        return new Request(type, "POST", path + "/generate", null, createKey(), body, rows);
     }
 
     private static String createKey() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,6 +17,8 @@ import org.gngtree.system.history.Request;
 final class RetryingClient {
     static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final Set<OperationType> STATUS_READS = Set.of(
+            OperationType.GET_BUILD, OperationType.GET_DATASET, OperationType.LIST_FILES, OperationType.GET_SCHEDULE);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration SLOW_FAILURE_TIME = Duration.ofSeconds(2);
     private static final Duration AVOIDANCE_TIME = Duration.ofSeconds(30);
@@ -77,7 +80,7 @@ final class RetryingClient {
     }
 
     private Operation sendAttempt(Request request, long callId) throws InterruptedException {
-        boolean isStatusRead = request.type() == OperationType.GET_BUILD || request.type() == OperationType.GET_DATASET;
+        boolean isStatusRead = STATUS_READS.contains(request.type());
         Operation operation = recorder.sendRequest(
                 name, callId, chooseEndpoint(), request, isStatusRead ? READ_TIMEOUT : writeTimeout);
         long elapsedMicros = operation.completedMicros() - operation.invokedMicros();

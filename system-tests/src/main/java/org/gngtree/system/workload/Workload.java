@@ -1,6 +1,8 @@
 package org.gngtree.system.workload;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.gngtree.system.history.Operation;
@@ -14,11 +16,14 @@ public final class Workload implements AutoCloseable {
     public static final int CONTROL_CLIENT_COUNT = 3 + StatusPollers.CLIENT_COUNT;
 
     private static final int VERIFY_INTERVAL_FACTOR = 8;
+    private static final int EXTENDED_QUERY_CLIENT_COUNT = 3;
+    private static final Duration EXTENDED_READ_INTERVAL = Duration.ofMillis(750);
 
     private final Session session;
     private final WriteOptions writes;
     private final Appender appender;
     private final BuildSubmitter submitter;
+    private final ScheduleClient schedule;
 
     public Workload(ClusterAccess access, WorkloadOptions options, WriteOptions writes, Consumer<Operation> listener)
             throws IOException {
@@ -26,6 +31,7 @@ public final class Workload implements AutoCloseable {
         this.writes = writes;
         this.appender = new Appender(session, writes);
         this.submitter = new BuildSubmitter(session, writes.leafSize());
+        this.schedule = new ScheduleClient(session);
     }
 
     public Recorder getRecorder() {
@@ -40,7 +46,7 @@ public final class Workload implements AutoCloseable {
     public void startClients() throws InterruptedException, TimeoutException {
         ClientThreads threads = session.threads();
         threads.runTask("the first build", this::commitFirstVersion);
-        threads.startClient("appender", writes.interval(), appender::appendBatch);
+        threads.startClient("appender", writes.interval(), appender::changeRows);
         threads.startClient("submitter", writes.interval(), submitter::runRound);
         RetryingClient verifier = session.createClient("verifier");
         threads.startClient(
@@ -49,13 +55,20 @@ public final class Workload implements AutoCloseable {
                 () -> verifier.callUntilDecided(
                         getRequests().verifyVersion(session.state().getLatestVersion())));
         StatusPollers.startClients(session);
-        QueryClient.startClients(session, new QueryPool(session.options(), true), 1);
+        QueryPool pool = new QueryPool(session.options(), true);
+        QueryClient.startClients(session, pool, 1);
+        if (writes.extended()) {
+            startExtendedClients(pool);
+        }
     }
 
     /** Lets every client finish its call or build, and then reads the final state. All faults must have ended. */
     public void stopClientsAndAudit() throws InterruptedException, TimeoutException {
         session.threads().requestStop();
         session.threads().awaitClients();
+        if (writes.extended()) {
+            session.threads().runTask("the end of the schedule", schedule::finishSchedule);
+        }
         Auditor auditor = new Auditor(session, writes.interval());
         session.threads().runTask("the audit", () -> auditor.auditCluster(submitter.getSubmissions(), 1));
     }
@@ -63,6 +76,22 @@ public final class Workload implements AutoCloseable {
     @Override
     public void close() {
         session.close();
+    }
+
+    private void startExtendedClients(QueryPool pool) throws InterruptedException, TimeoutException {
+        ClientThreads threads = session.threads();
+        threads.runTask("the start of the schedule", schedule::startSchedule);
+        schedule.startPolling();
+        threads.startClient("row-reader", EXTENDED_READ_INTERVAL, new RowReader(session)::readRows);
+        for (int index = 0; index < EXTENDED_QUERY_CLIENT_COUNT; index++) {
+            List<String> endpoints = session.assignEndpoints(index, EXTENDED_QUERY_CLIENT_COUNT);
+            String name = "batch-and-page-" + index;
+            QueryClient client = new QueryClient(name, session, pool, endpoints, 1);
+            threads.startClient(name, EXTENDED_READ_INTERVAL, () -> {
+                client.runBatch();
+                client.readPages();
+            });
+        }
     }
 
     private void commitFirstVersion() throws InterruptedException {

@@ -20,7 +20,7 @@ class ReferenceScanTest {
     @ParameterizedTest
     @CsvSource({"skewed, 3", "skewed, 18", "skewed, 64", "duplicates, 64"})
     void equalsSequentialScan(String distribution, int dimension) throws IOException {
-        RowSegment segment = new RowSegment(0, new RowBatch(distribution, 1, 0, 50_000));
+        RowSegment segment = new RowSegment(1, 0, new RowBatch(distribution, 1, 0, 50_000, false));
         float[] row = segment.rows().getSlice(7, 1).generateValues(dimension);
         float[] upper = new float[dimension];
         Arrays.fill(upper, 9);

@@ -12,7 +12,12 @@ import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.api.ScheduleStatus;
+import org.gngtree.api.StoredRow;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
@@ -24,6 +29,7 @@ import org.gngtree.system.history.Request;
 import org.gngtree.system.history.RowBatch;
 import org.gngtree.system.workload.Requests;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A correct history, which a test then falsifies. Operations are sequential.
@@ -51,21 +57,103 @@ final class SampleHistory {
 
     /** Returns a history of three appends, two builds and a rollback. */
     static SampleHistory createWithAppends() throws IOException {
-        SampleHistory sample = new SampleHistory(HistoryHeader.create("sample", DIMENSION));
+        SampleHistory sample = new SampleHistory(HistoryHeader.create("sample", DIMENSION, false));
         sample.addAppendsAndBuilds();
         return sample;
     }
 
     /** Returns a history of one rebuild of an existing dataset. */
     static SampleHistory createWithRebuild() throws IOException {
-        SampleHistory sample =
-                new SampleHistory(HistoryHeader.create("sample", DIMENSION).withExistingRows(INITIAL_ROWS));
+        SampleHistory sample = new SampleHistory(HistoryHeader.createForRebuild("sample", DIMENSION, INITIAL_ROWS));
         sample.addRebuild();
         return sample;
     }
 
+    /** Returns a history with labels, a removed file, batches, pages, row reads and a schedule. */
+    static SampleHistory createExtended() throws IOException {
+        SampleHistory sample = new SampleHistory(HistoryHeader.create("sample", DIMENSION, true));
+        sample.addExtendedCalls();
+        return sample;
+    }
+
+    private void addExtendedCalls() throws IOException {
+        addAppend(requests.generateRows(INITIAL_ROWS));
+        addAppend(requests.commitImport(7, 1, new RowBatch(1, 400, 100)));
+        addAppend(requests.commitImport(8, 1, new RowBatch(1, 500, 250).withLabels()));
+        addBuild();
+        addQueries();
+        RowSegment removed = segments.remove(1);
+        addCall("appender", requests.removeFile(removed.fileId()), 2, getDataset());
+        List<ImportedFile> files = segments.stream()
+                .map(segment -> new ImportedFile(
+                        segment.fileId(),
+                        "file",
+                        segment.firstId(),
+                        segment.rows().rowCount(),
+                        segment.rows().labelled(),
+                        false,
+                        null))
+                .toList();
+        addCall("row-reader", requests.listFiles(), 1, Map.of("files", files));
+        addBuild();
+        addQueries();
+        addQueries();
+        for (int id = 0; id < 750; id += 25) {
+            float[] row = INITIAL_ROWS.getSlice(id, 1).generateValues(DIMENSION);
+            addCall("row-reader", requests.getRow(id), 1, new StoredRow(id, row));
+            QueryRequest page = QueryRequest.createRadius(row, 3).withPage((long) id, 5);
+            List<Answer> answers = List.of(
+                    createAnswer(new Query.Radius(row, 3, id, 5), versions.getLast()),
+                    createAnswer(new Query.Knn(row, 3), versions.getLast()));
+            addCall(
+                    "query-1",
+                    requests.runBatch(QueryBatchRequest.create(List.of(page, QueryRequest.createKnn(row, 3)))),
+                    1,
+                    Map.of("answers", answers));
+        }
+        addSchedule();
+        addAudit();
+    }
+
+    private void addSchedule() {
+        BuildRequest request = new BuildRequest(1L, null, LEAF_SIZE);
+        addCall(
+                "schedule",
+                requests.generateScheduledDataset(
+                        INITIAL_ROWS.getSlice(0, getRows().getRowCount())),
+                1,
+                Map.of());
+        addCall("schedule", requests.setSchedule(new ScheduleRequest("* * * * *", null, request, null)), 1, Map.of());
+        for (int minute = 1; minute <= 3; minute++) {
+            Instant dueTime = Instant.ofEpochSecond(60L * minute);
+            ObjectNode json = Operation.MAPPER.valueToTree(builds.getFirst());
+            json.put("id", 100 + minute)
+                    .put("dataset", "sample-scheduled")
+                    .put("submit_time", dueTime.plusSeconds(1).toString())
+                    .put("tree_digest", computeDigest(getRows(), 1, LEAF_SIZE));
+            builds.add(Operation.MAPPER.treeToValue(json, BuildStatus.class));
+            addCall(
+                    "schedule",
+                    requests.getSchedule(),
+                    2,
+                    new ScheduleStatus(
+                            "sample-scheduled",
+                            "* * * * *",
+                            "UTC",
+                            request,
+                            3600,
+                            dueTime.plusSeconds(60),
+                            dueTime,
+                            builds.getLast(),
+                            false,
+                            false,
+                            null));
+        }
+        addCall("schedule", requests.deleteSchedule(), 1, Map.of());
+    }
+
     private void addRebuild() throws IOException {
-        segments.add(new RowSegment(0, INITIAL_ROWS));
+        segments.add(new RowSegment(1, 0, INITIAL_ROWS));
         addBuild();
         operations.clear();
         addFinalReads(Operation.INSPECTOR);
@@ -119,7 +207,9 @@ final class SampleHistory {
     }
 
     private void addAppend(Request request) {
-        segments.add(new RowSegment(segments.isEmpty() ? 0 : segments.getLast().getEndId(), request.rows()));
+        RowSegment last = segments.isEmpty() ? null : segments.getLast();
+        segments.add(new RowSegment(
+                last == null ? 1 : last.fileId() + 1, last == null ? 0 : last.getEndId(), request.rows()));
         addCall("appender", request, 2, getDataset());
     }
 
@@ -164,11 +254,19 @@ final class SampleHistory {
     }
 
     private void addQuery(QueryRequest request, Query query, DatasetStatus.Version version) throws IOException {
+        addCall("query-0", requests.runQuery(request), 1, createAnswer(query, version));
+    }
+
+    private Answer createAnswer(Query query, DatasetStatus.Version version) throws IOException {
         FullScan scan = new FullScan(query);
         inputs.get(version.buildId()).readBlocks(100, scan::addRows);
         Hits hits = scan.getHits();
-        Answer answer = new Answer(version.version(), hits.ids(), hits.squaredDistances(), 0);
-        addCall("query-0", requests.runQuery(request), 1, answer);
+        // In the extended history, the rows from id 500 have labels and a row number equal to their id.
+        List<String> labels = Arrays.stream(hits.ids())
+                .mapToObj(id -> id < 500 ? "" : INITIAL_ROWS.withLabels().getLabel(id))
+                .toList();
+        return new Answer(
+                version.version(), hits.ids(), hits.squaredDistances(), header.extended() ? labels : null, 0, null);
     }
 
     private BuildStatus createStatus(long id, double progress) {

@@ -15,16 +15,22 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ScheduleStatus;
 import org.gngtree.system.harness.Waiting;
 import org.gngtree.system.history.Operation;
 import org.gngtree.system.history.OperationType;
 
 /** Watches the operations of a workload as they complete, so that a scenario can time its faults. Thread-safe. */
 final class Observer implements Consumer<Operation> {
+    private final String dataset;
     private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
     private final Map<String, AtomicLong> answerCounts = new ConcurrentHashMap<>();
     private final AtomicReference<BuildStatus> latestCommit = new AtomicReference<>();
     private final AtomicLong latestBuildId = new AtomicLong();
+
+    Observer(String dataset) {
+        this.dataset = dataset;
+    }
 
     @Override
     public void accept(Operation operation) {
@@ -35,7 +41,7 @@ final class Observer implements Consumer<Operation> {
         }
         for (BuildStatus build : operation.parseBuilds()) {
             latestBuildId.accumulateAndGet(build.id(), Math::max);
-            if (build.state() == BuildState.COMMITTED) {
+            if (build.state() == BuildState.COMMITTED && build.dataset().equals(dataset)) {
                 latestCommit.updateAndGet(latest -> latest == null || build.id() > latest.id() ? build : latest);
             }
         }
@@ -66,12 +72,21 @@ final class Observer implements Consumer<Operation> {
                 description, operation -> operation.parseBuilds().stream().anyMatch(condition));
     }
 
+    ScheduleStatus awaitSchedule(String description, Predicate<ScheduleStatus> condition) throws Exception {
+        return awaitOperation(
+                        description,
+                        operation -> operation.hasType(OperationType.GET_SCHEDULE)
+                                && operation.hasSucceeded()
+                                && condition.test(operation.parseReply(ScheduleStatus.class)))
+                .parseReply(ScheduleStatus.class);
+    }
+
     /** Waits for the next operation that meets {@code condition}. */
-    private void awaitOperation(String description, Predicate<Operation> condition) throws Exception {
+    private Operation awaitOperation(String description, Predicate<Operation> condition) throws Exception {
         Watch watch = new Watch(condition, new CompletableFuture<>());
         watches.add(watch);
         try {
-            watch.match().get(Waiting.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            return watch.match().get(Waiting.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         } catch (TimeoutException exception) {
             throw Waiting.createTimeout(description);
         } finally {

@@ -68,16 +68,9 @@ class OutageIT {
     @Test
     void losesNothingWhenAllNodesLosePower() throws Exception {
         Scenario.runScenario("total_power_loss", scenario -> {
-            ProcessCluster cluster = scenario.getCluster();
             for (Moment moment : List.of(Moment.IMPORT, Moment.COMMIT, Moment.ACTIVATE)) {
                 scenario.awaitMoment(moment);
-                NodeProcess.killProcesses(cluster.getNodes());
-                int fileCount = 0;
-                for (NodeProcess node : cluster.getNodes()) {
-                    fileCount += node.getDisk().discardUnsyncedWrites();
-                }
-                scenario.logEvent("power loss at " + moment + " damaged " + fileCount + " files");
-                cluster.startNodes(cluster.getNodes());
+                scenario.losePowerEverywhere(moment.name());
                 scenario.requireQueries(List.of(), scenario::awaitWrites);
             }
         });

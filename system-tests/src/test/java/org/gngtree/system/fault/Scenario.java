@@ -26,6 +26,7 @@ import org.gngtree.system.check.DigestOracle;
 import org.gngtree.system.check.FileListing;
 import org.gngtree.system.check.HistoryChecker;
 import org.gngtree.system.check.Report;
+import org.gngtree.system.harness.Cli;
 import org.gngtree.system.harness.NodeProcess;
 import org.gngtree.system.harness.ProcessCluster;
 import org.gngtree.system.harness.TestDirectories;
@@ -51,7 +52,7 @@ final class Scenario {
     private static final int MIN_ANSWERS_PER_ENDPOINT = 5;
     private static final WorkloadOptions OPTIONS = new WorkloadOptions(
             "history", DIMENSION, new RowBatch(1, 0, 30_000), 12, 30, 100, Duration.ofSeconds(20), Waiting.TIMEOUT);
-    private static final WriteOptions WRITES = new WriteOptions(200, 128, Duration.ofSeconds(1));
+    private static final int APPEND_ROW_COUNT = 200;
 
     private final Path directory;
     private final ProcessCluster cluster;
@@ -74,15 +75,39 @@ final class Scenario {
 
     /** The script must end all its faults, except that it may leave workers stopped. */
     static void runScenario(String name, int spareWorkerCount, Script script) throws Exception {
+        runScenario(TestDirectories.createRunDirectory(name), spareWorkerCount, null, script);
+    }
+
+    /** Runs {@code script} under the extended workload, with imports that the workers read. */
+    static void runExtendedScenario(String name, Script script) throws Exception {
         Path directory = TestDirectories.createRunDirectory(name);
+        Path workerFile = directory.toRealPath().resolve("worker-file.fbin");
+        Cli.DEFAULT.runCommand(
+                "generate",
+                workerFile,
+                "--count",
+                APPEND_ROW_COUNT,
+                "--dimension",
+                DIMENSION,
+                "--distribution",
+                OPTIONS.initialRows().distribution(),
+                "--seed",
+                OPTIONS.initialRows().seed());
+        runScenario(directory, 0, workerFile.toString(), script);
+    }
+
+    private static void runScenario(Path directory, int spareWorkerCount, String workerFile, Script script)
+            throws Exception {
+        WriteOptions writes =
+                new WriteOptions(APPEND_ROW_COUNT, 128, Duration.ofSeconds(1), workerFile != null, workerFile);
         Path historyFile = directory.resolve("history.jsonl");
-        Observer observer = new Observer();
+        Observer observer = new Observer(OPTIONS.dataset());
         Scenario scenario;
         Throwable scriptFailure = null;
         try (ProcessCluster cluster = new ProcessCluster(directory, spareWorkerCount);
-                HistoryWriter writer =
-                        new HistoryWriter(historyFile, HistoryHeader.create(OPTIONS.dataset(), DIMENSION));
-                Workload workload = new Workload(cluster.getAccess(), OPTIONS, WRITES, writer.andThen(observer))) {
+                HistoryWriter writer = new HistoryWriter(
+                        historyFile, HistoryHeader.create(OPTIONS.dataset(), DIMENSION, writes.extended()));
+                Workload workload = new Workload(cluster.getAccess(), OPTIONS, writes, writer.andThen(observer))) {
             scenario = new Scenario(directory, cluster, workload, observer);
             try {
                 scenario.runScript(script);
@@ -148,6 +173,17 @@ final class Scenario {
                 () -> observer.getLatestCommit().id() > latestBuildId);
         logEvent("committed build " + observer.getLatestCommit().id());
         listFiles();
+    }
+
+    /** Kills all nodes, discards their unsynced writes, and restarts them. */
+    void losePowerEverywhere(String momentName) throws Exception {
+        NodeProcess.killProcesses(cluster.getNodes());
+        int fileCount = 0;
+        for (NodeProcess node : cluster.getNodes()) {
+            fileCount += node.getDisk().discardUnsyncedWrites();
+        }
+        logEvent("power loss at " + momentName + " damaged " + fileCount + " files");
+        cluster.startNodes(cluster.getNodes());
     }
 
     void awaitWaitingReason() throws Exception {

@@ -41,13 +41,22 @@ public final class NodeProcess {
         disk = new NodeDisk(directory);
         faults = new FaultControl(directory.resolve("fault-control"));
         Map<String, String> environment = Map.of(
-                "LD_PRELOAD", FaultControl.getLibrary().toString(),
-                "FAULT_CONTROL_FILE", faults.getFile().toString(),
-                "FAULT_DATA_DIRECTORY", disk.getDirectory().toString(),
-                "FAULT_TRACE_FILE", disk.getTraceFile().toString(),
-                "FAULT_FIRST_PORT", String.valueOf(ProxyNetwork.FIRST_PORT),
-                "FAULT_PORT_COUNT", String.valueOf(ProxyNetwork.PORT_COUNT),
-                "FAULT_PORT_OFFSET", String.valueOf(ProxyNetwork.getPortOffset(configuration)));
+                "LD_PRELOAD",
+                FaultControl.getLibrary().toString(),
+                "GNGTREE_IMPORT_SOURCES",
+                directory.toRealPath().getParent().toString(),
+                "FAULT_CONTROL_FILE",
+                faults.getFile().toString(),
+                "FAULT_DATA_DIRECTORY",
+                disk.getDirectory().toString(),
+                "FAULT_TRACE_FILE",
+                disk.getTraceFile().toString(),
+                "FAULT_FIRST_PORT",
+                String.valueOf(ProxyNetwork.FIRST_PORT),
+                "FAULT_PORT_COUNT",
+                String.valueOf(ProxyNetwork.PORT_COUNT),
+                "FAULT_PORT_OFFSET",
+                String.valueOf(ProxyNetwork.getPortOffset(configuration)));
         builder = new Cli(Cli.DEFAULT.program(), environment)
                 .withJavaOptions(JAVA_OPTIONS)
                 .createProcess(
