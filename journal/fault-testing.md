@@ -69,6 +69,26 @@ A model that wrote neither the system nor the tests reviewed the three correctio
 | The member list decides a removal | The right criterion, because the leader removes the Raft member before the catalog entry. Too lenient: it accepted any status, 500 included, and a node that had never been listed. | The node must be listed first, and each reply must be 204, 404, 409 or 503. |
 | Three ArchUnit allowances | Strict enough. The cycle rule is unchanged, and `URI.toURL` is of no use without the forbidden `URL`. The pattern for `QueryParser` also matched longer class names. | The pattern is anchored. |
 
+## Checking 2 billion rows
+
+The recorder's own dataset and a local build per digest are impossible at that size, so `record-rebuild` repeats one
+existing build, and takes the earlier digest as the reference. That is weaker than a local build only if both builds
+are wrong in the same way, which `verify` and the answers would still have to miss.
+
+The scan was parallel over queries, behind one thread that generated rows. It is now parallel over blocks. Each query
+first sums 16 axes over a column-major block, in loops that C2 vectorizes, and finishes only the rows within its bound.
+The partial sum is the reference distance's own prefix, so no margin is needed. Measured on 60M rows with up to 600
+distinct queries: 3.9 CPU seconds per million rows, and 3.3 once boxes were filtered by the ball through their farthest corner.
+A profile attributes a quarter of that to generating the rows.
+
+## The extended workload
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| The rows of a version, once files can be removed | The one writer never lets a row count recur, so the count identifies them. Each file is scanned once, and the scans are merged per version. | Searching the states that overlap a submission would accept an answer that fits any of them. |
+| Where the schedule runs | A second dataset | On the main one, a scheduled build could commit during a rollback, whose reply would no longer name its version. |
+| Reaching a due time | The scenario moves the coordinators' clocks to it | Waiting costs up to 60 s. |
+
 ## Not covered
 
 - A missing directory fsync, and torn sectors. The library also skips the real fsync, because only its trace matters.

@@ -102,3 +102,17 @@ With that change, seed 4329 failed with `storage-converges`. **System:** a `setS
 up on was committed after the acknowledged `deleteSchedule`, so builds ran every minute from then on. Each node had made
 up its own key. The calls that set or delete a schedule, set the retention and change draining now take the client's
 idempotency key, which the Java client generates per logical call; the simulated schedule client sends one as well.
+
+### Second reading of that fix
+
+A model that wrote neither the system nor the change reviewed commit `e8ff8ac`. **The fix is right, and the test is as
+strict as before.** No check, limit, fault or seed changed. Only the client can tell that two attempts on different nodes
+are one call, and the API's retry rule now asks for the key, so the simulated client does what a real one does. The
+catalog never forgets a key, so an attempt may be arbitrarily late.
+
+| Finding | Consequence |
+|---|---|
+| A node that receives a key no longer draws two random numbers for its own, so seed 4329 need not reach the same interleaving. Its passing does not show the fix, and no test repeated the late attempt through the API. | The extended real-process workload repeats the request that set the schedule after the acknowledged deletion. The planted bug `schedule-key-ignored` reverts the fix. |
+| Removing a file had the same defect. A late attempt removed file 1 of a later dataset with the same name (reproduced on a loopback cluster). | Reported as a system bug. |
+| A key that was reused with another retention or cron expression got 200 and had no effect, where the API promises 409 (reproduced). | Reported as a system bug. |
+| The simulated clients still send no key for retention and draining. | Not weaker: a late attempt can only fail a seed. If one does, give them keys. |

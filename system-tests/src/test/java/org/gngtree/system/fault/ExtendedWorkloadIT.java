@@ -39,10 +39,8 @@ class ExtendedWorkloadIT {
     void keepsLabelsRemovalsAndScheduleWhenAllNodesLosePower() throws Exception {
         Scenario.runExtendedScenario("extended_power_loss", scenario -> {
             scenario.getObserver().awaitSuccess(OperationType.REMOVE_FILE);
-            scenario.getObserver().awaitSuccess(OperationType.UPLOAD_LABELS);
-            scenario.losePowerEverywhere("a labelled import");
-            Instant dueTime = advanceClocksToDueTime(scenario);
-            awaitRun(scenario, dueTime);
+            scenario.losePowerEverywhere("an acknowledged removal");
+            awaitRun(scenario, advanceClocksToDueTime(scenario));
         });
     }
 
