@@ -23,6 +23,7 @@ import org.gngtree.cluster.system.TransportOptions;
 import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.search.ShardSearcher;
+import org.gngtree.core.tree.ConstructionWarmUp;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
@@ -167,7 +168,7 @@ public final class NodeServer {
         scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
             ShardSearcher.warmUp();
             QueryWarmUp.warmUpEncoding();
-            Kernels.warmUp();
+            ConstructionWarmUp.buildRandomTrees();
             RowPacker.warmUp();
             return true;
         });

@@ -96,11 +96,7 @@ public final class RowBlock {
     /** Overwrites {@code count} rows from {@code targetRow}, within the capacity, with those of {@code source} from {@code sourceRow}. */
     public void copyRows(RowBlock source, int sourceRow, int targetRow, int count) {
         System.arraycopy(source.values, sourceRow * dimension, values, targetRow * dimension, count * dimension);
-        if (count == 1) {
-            ids[targetRow] = source.ids[sourceRow];
-        } else {
-            System.arraycopy(source.ids, sourceRow, ids, targetRow, count);
-        }
+        System.arraycopy(source.ids, sourceRow, ids, targetRow, count);
     }
 
     /** Appends {@code addedCount} rows whose ids and values the caller must set, and returns the index of the first. */

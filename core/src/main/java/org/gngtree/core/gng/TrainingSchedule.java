@@ -16,6 +16,10 @@ final class TrainingSchedule {
     private static final int GROWTH_ROWS_PER_NEURON = 32;
     private static final int REFINEMENT_ROWS_PER_NEURON = 64;
     private static final int REFINEMENT_ROUND_COUNT = 3;
+
+    /** A node of up to this many rows refines once more. One worker usually trains it, so the round costs no barrier. */
+    private static final int MAX_EXTRA_ROUND_ROW_COUNT = 1 << 19;
+
     private static final int GROWTH_PERCENT = 50;
     private static final int SEED_DIVISOR = 4;
 
@@ -45,9 +49,10 @@ final class TrainingSchedule {
             neuronCount = Math.min(finalCount, neuronCount + Math.ceilDiv(neuronCount * GROWTH_PERCENT, 100));
             addRound(Phase.GROWTH, neuronCount, batchRowCount);
         } while (neuronCount < finalCount);
-        for (int round = 0; round < REFINEMENT_ROUND_COUNT; round++) {
+        int roundCount = REFINEMENT_ROUND_COUNT + (spec.rowCount() <= MAX_EXTRA_ROUND_ROW_COUNT ? 1 : 0);
+        for (int round = 0; round < roundCount; round++) {
             addRound(
-                    round < REFINEMENT_ROUND_COUNT - 1 ? Phase.REFINEMENT : Phase.FINAL,
+                    round < roundCount - 1 ? Phase.REFINEMENT : Phase.FINAL,
                     finalCount,
                     Math.max(minBatchRowCount, (long) REFINEMENT_ROWS_PER_NEURON * finalCount));
         }

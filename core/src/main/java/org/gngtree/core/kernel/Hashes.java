@@ -16,11 +16,11 @@ public final class Hashes {
         return bits ^ (bits >>> 31);
     }
 
-    /** Returns the wrapping sum of a hash of each (id, row) pair. */
-    public static long sumRows(RowBlock rows) {
+    /** Returns the wrapping sum of a hash of the (id, row) pairs of consecutive rows. */
+    public static long sumRows(RowBlock rows, int firstRow, int rowCount) {
         int dimension = rows.getDimension();
         long sum = 0;
-        for (int row = 0; row < rows.getRowCount(); row++) {
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
             sum += combine(hashRow(rows.getValues(), row * dimension, dimension), rows.getIds()[row]);
         }
         return sum;

@@ -85,6 +85,19 @@ public final class Kernels {
                     + Float.floatToRawIntBits(values[offset + fourthLine])
                     + Float.floatToRawIntBits(values[offset + fifthLine]);
         }
+        consumeBits(bits);
+    }
+
+    /** Like {@link #prefetchRows}, for every cache line of {@code values}. */
+    static void prefetchArray(float[] values) {
+        int bits = 0;
+        for (int index = 0; index < values.length; index += FLOATS_PER_CACHE_LINE) {
+            bits += Float.floatToRawIntBits(values[index]);
+        }
+        consumeBits(bits);
+    }
+
+    private static void consumeBits(int bits) {
         // The store is rare, so that threads do not contend for its cache line.
         if (bits == prefetchSink) {
             prefetchSink++;

@@ -33,6 +33,7 @@ public final class NearestCentreFinder {
 
     public NearestCentreFinder(CentreSet centres) {
         this.centres = centres;
+        Kernels.prefetchArray(centres.getColumns());
     }
 
     /**

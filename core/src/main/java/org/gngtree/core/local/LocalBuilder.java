@@ -54,6 +54,9 @@ public final class LocalBuilder {
         try (StagingDirectory staging = new StagingDirectory(outputDirectory);
                 TaskPool pool = new TaskPool(threadCount)) {
             Kernels.warmUp();
+            if (rowCount >= EncodingWarmUp.MIN_ROW_COUNT) {
+                EncodingWarmUp.encodeRandomRows();
+            }
             long startNanos = System.nanoTime();
             InputScanner input = new InputScanner(source, limits, pool);
             UpperTree root = UpperTree.createRoot(

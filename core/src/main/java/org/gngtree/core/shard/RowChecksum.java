@@ -11,6 +11,6 @@ public final class RowChecksum {
     private RowChecksum() {}
 
     public static long sumRows(RowBlock rows) {
-        return Hashes.sumRows(rows);
+        return Hashes.sumRows(rows, 0, rows.getRowCount());
     }
 }

@@ -122,8 +122,9 @@ final class SubtreeVerifier {
         if (!Objects.equals(leaf.repeatedRow(), RepeatedRow.find(leafRows))) {
             reporter.accept("the repeated row of leaf " + path + " differs from its rows");
         }
-        rowChecksum += RowChecksum.sumRows(leafRows);
-        return TreeHash.hashLeaf(leafRows, leaf.region().box());
+        long leafChecksum = RowChecksum.sumRows(leafRows);
+        rowChecksum += leafChecksum;
+        return TreeHash.hashLeaf(rowCount, leafChecksum, leaf.region().box());
     }
 
     private void readLeafRows(ShardNode leaf, LeafRows rows) throws IOException {

@@ -42,7 +42,8 @@ public final class PartitionedBlock {
         ends = Arrays.copyOf(ends, starts.length);
         for (int parent = 0; parent < level.getParentLabels().length; parent++) {
             int label = level.getParentLabels()[parent];
-            int[] childStarts = partitioner.partition(level.getSplitters().get(parent), starts[label], ends[label]);
+            int[] childStarts =
+                    partitioner.partition(level.getSplitters().get(parent), starts[label], ends[label], null);
             int childCount = childStarts.length - 1;
             System.arraycopy(childStarts, 0, starts, childLabel, childCount);
             System.arraycopy(childStarts, 1, ends, childLabel, childCount);

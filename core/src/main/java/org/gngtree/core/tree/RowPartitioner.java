@@ -3,6 +3,7 @@ package org.gngtree.core.tree;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.kernel.NearestCentreFinder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the rows of a tree node to its children and regroups them in place, in one pass. Holds about 256 KB of scratch
@@ -25,11 +26,13 @@ final class RowPartitioner {
 
     private final int[] pendingRowCounts = new int[Splitter.MAX_CHILD_COUNT];
     private final int[] batchChildren = new int[NearestCentreFinder.BATCH_SIZE];
+    private final long[] batchIds = new long[NearestCentreFinder.BATCH_SIZE];
 
     /** The child of each full page of the current node, in the order in which they were written. */
     private final int[] pageChildren;
 
     private int fullPageCount;
+    private LeafAccumulator @Nullable [] leaves;
 
     RowPartitioner(RowBlock rows, int[] rowOrder) {
         this.rows = rows;
@@ -43,13 +46,16 @@ final class RowPartitioner {
     /**
      * Splits the node from {@code rowOrder[start]} to {@code rowOrder[end - 1]}.
      *
+     * @param childLeaves if not null, element i receives the rows of child i while they are in the cache
      * @return the position in {@code rowOrder} of each child, followed by {@code end}
      */
-    int[] partition(Splitter splitter, int start, int end) {
+    int[] partition(Splitter splitter, int start, int end, LeafAccumulator @Nullable [] childLeaves) {
         fullPageCount = 0;
+        leaves = childLeaves;
         Splitter.Assigner assigner = splitter.createAssigner();
         for (int position = start; position < end; position += batchChildren.length) {
             int rowCount = Math.min(batchChildren.length, end - position);
+            loadIds(position, rowCount);
             assigner.assignBatch(rows, rowOrder, position, rowCount, batchChildren, 0);
             moveBatch(position, rowCount, start);
         }
@@ -58,10 +64,26 @@ final class RowPartitioner {
         return childStarts;
     }
 
+    /** Runs before the assignment, so that the cache misses of the ids overlap with those of the values. */
+    private void loadIds(int position, int rowCount) {
+        long[] ids = rows.getIds();
+        for (int index = 0; index < rowCount; index++) {
+            batchIds[index] = ids[rowOrder[position + index]];
+        }
+    }
+
     private void moveBatch(int position, int rowCount, int nodeStart) {
+        int dimension = rows.getDimension();
         for (int index = 0; index < rowCount; index++) {
             int child = batchChildren[index];
-            pages.copyRows(rows, rowOrder[position + index], child * pageRowCount + pendingRowCounts[child]++, 1);
+            int pageRow = child * pageRowCount + pendingRowCounts[child]++;
+            System.arraycopy(
+                    rows.getValues(),
+                    rowOrder[position + index] * dimension,
+                    pages.getValues(),
+                    pageRow * dimension,
+                    dimension);
+            pages.getIds()[pageRow] = batchIds[index];
             if (pendingRowCounts[child] == pageRowCount) {
                 writePage(child, nodeStart + fullPageCount * pageRowCount);
                 pageChildren[fullPageCount++] = child;
@@ -72,6 +94,9 @@ final class RowPartitioner {
     /** Moves the pending rows of {@code child} to the indexes from {@code rowOrder[position]} on. */
     private void writePage(int child, int position) {
         int end = position + pendingRowCounts[child];
+        if (leaves != null && position < end) {
+            leaves[child].addRows(pages, child * pageRowCount, pendingRowCounts[child]);
+        }
         for (int start = position; start < end; ) {
             int runLength = RowBlock.measureRun(rowOrder, start, end);
             rows.copyRows(pages, child * pageRowCount + start - position, rowOrder[start], runLength);

@@ -8,7 +8,7 @@ import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
-import org.gngtree.core.kernel.Kernels;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the tree below one node from all of its rows, on the calling thread. The rows are partitioned in place, so
@@ -19,14 +19,12 @@ public final class SubtreeBuilder {
     private final RowBlock rows;
     private final int[] rowOrder;
     private final RowPartitioner partitioner;
-    private final RowBlock leafRows;
 
     private SubtreeBuilder(TreeParameters parameters, RowBlock rows) {
         this.parameters = parameters;
         this.rows = rows;
         this.rowOrder = RowGroups.createRange(0, rows.getRowCount());
         this.partitioner = new RowPartitioner(rows, rowOrder);
-        this.leafRows = new RowBlock(rows.getDimension(), Math.min(rows.getRowCount(), parameters.leafSize()));
     }
 
     /**
@@ -47,33 +45,52 @@ public final class SubtreeBuilder {
             throw new IllegalArgumentException("row ids span " + range.minId() + " to " + range.maxId() + ", expected "
                     + spec.minId() + " to " + spec.maxId());
         }
-        return new Subtree(builder.buildNode(0, spec, 0), rows, builder.rowOrder);
+        return new Subtree(builder.buildNode(0, spec, 0, null), rows, builder.rowOrder);
     }
 
-    private TreeNode buildNode(int childIndex, NodeSpec spec, int firstRow) {
+    /** Builds a node whose rows {@code leaf} has already received, unless it is null. */
+    private TreeNode buildNode(int childIndex, NodeSpec spec, int firstRow, @Nullable LeafAccumulator leaf) {
         int rowCount = (int) spec.rowCount();
         if (rowCount <= parameters.leafSize() || spec.minId() == spec.maxId()) {
-            return buildLeaf(childIndex, spec, firstRow);
+            LeafAccumulator completeLeaf = leaf != null ? leaf : accumulateLeaf(firstRow, firstRow + rowCount);
+            IdSorter.sortById(rows.getIds(), rowOrder, firstRow, spec);
+            return completeLeaf.toLeaf(childIndex, firstRow);
         }
         Splitter splitter = GngState.train(parameters, spec, rows, rowOrder, firstRow, firstRow + rowCount);
-        int[] starts = partitioner.partition(splitter, firstRow, firstRow + rowCount);
+        LeafAccumulator[] leaves = createLeaves(splitter.getChildCount(), rowCount);
+        int[] starts = partitioner.partition(splitter, firstRow, firstRow + rowCount, leaves);
         List<TreeNode> children = new ArrayList<>();
         for (int child = 0; child < splitter.getChildCount(); child++) {
             if (starts[child] < starts[child + 1]) {
                 IdRange range = findIdRange(starts[child], starts[child + 1]);
                 NodeSpec childSpec =
                         spec.createChild(child, starts[child + 1] - starts[child], range.minId(), range.maxId());
-                children.add(buildNode(child, childSpec, starts[child]));
+                children.add(buildNode(child, childSpec, starts[child], leaves == null ? null : leaves[child]));
             }
         }
         return TreeNode.createInnerNode(childIndex, splitter, children);
     }
 
-    private TreeNode buildLeaf(int childIndex, NodeSpec spec, int firstRow) {
-        IdSorter.sortById(rows.getIds(), rowOrder, firstRow, spec);
-        leafRows.clear();
-        Kernels.gatherRows(rows, rowOrder, firstRow, firstRow + (int) spec.rowCount(), leafRows);
-        return TreeNode.createLeaf(childIndex, firstRow, leafRows);
+    /** Returns an accumulator per child, or null if the average child is too large to be a leaf. */
+    private LeafAccumulator @Nullable [] createLeaves(int childCount, int rowCount) {
+        if (rowCount > (long) childCount * parameters.leafSize()) {
+            return null;
+        }
+        LeafAccumulator[] leaves = new LeafAccumulator[childCount];
+        for (int child = 0; child < childCount; child++) {
+            leaves[child] = new LeafAccumulator(rows.getDimension());
+        }
+        return leaves;
+    }
+
+    private LeafAccumulator accumulateLeaf(int start, int end) {
+        LeafAccumulator leaf = new LeafAccumulator(rows.getDimension());
+        for (int position = start; position < end; ) {
+            int runLength = RowBlock.measureRun(rowOrder, position, end);
+            leaf.addRows(rows, rowOrder[position], runLength);
+            position += runLength;
+        }
+        return leaf;
     }
 
     private IdRange findIdRange(int startRow, int endRow) {

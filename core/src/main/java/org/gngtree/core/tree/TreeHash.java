@@ -4,9 +4,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.gngtree.core.data.Buffers;
-import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
-import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +28,12 @@ public final class TreeHash {
         return createDigest(TAG_EMPTY).digest();
     }
 
-    /** Hashes int32 dimension, int32 row count, the int64 {@link Hashes#sumRows} and the float32 bounds of {@code box}, all little-endian. */
-    public static byte[] hashLeaf(RowBlock rows, Hyperbox box) {
-        byte[] bytes = new byte[2 * Integer.BYTES + Long.BYTES + 2 * rows.getDimension() * Float.BYTES];
+    /** Hashes int32 dimension, int32 row count, the int64 checksum of the (id, row) pairs and the float32 bounds of {@code box}, all little-endian. */
+    public static byte[] hashLeaf(int rowCount, long rowChecksum, Hyperbox box) {
+        int dimension = box.lower().length;
+        byte[] bytes = new byte[2 * Integer.BYTES + Long.BYTES + 2 * dimension * Float.BYTES];
         ByteBuffer buffer = Buffers.wrap(bytes);
-        buffer.putInt(rows.getDimension()).putInt(rows.getRowCount()).putLong(Hashes.sumRows(rows));
+        buffer.putInt(dimension).putInt(rowCount).putLong(rowChecksum);
         Buffers.putFloats(buffer, box.lower());
         Buffers.putFloats(buffer, box.upper());
         return createDigest(TAG_LEAF).digest(bytes);

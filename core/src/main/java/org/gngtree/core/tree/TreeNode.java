@@ -26,16 +26,9 @@ public record TreeNode(
 
     /** Creates a leaf of consecutive rows of a block that is in leaf order. They must be in id order. */
     public static TreeNode createLeaf(int childIndex, RowBlock rows, int firstRow, int rowCount) {
-        RowBlock leafRows = new RowBlock(rows.getDimension(), rowCount);
-        leafRows.copyRows(rows, firstRow, leafRows.reserveRows(rowCount), rowCount);
-        return createLeaf(childIndex, firstRow, leafRows);
-    }
-
-    /** Creates a leaf of all {@code leafRows}, which must be in id order. */
-    static TreeNode createLeaf(int childIndex, int firstRow, RowBlock leafRows) {
-        int rowCount = leafRows.getRowCount();
-        Hyperbox box = Hyperbox.ofRows(leafRows, 0, rowCount);
-        return new TreeNode(childIndex, firstRow, rowCount, box, TreeHash.hashLeaf(leafRows, box), null, List.of());
+        LeafAccumulator leaf = new LeafAccumulator(rows.getDimension());
+        leaf.addRows(rows, firstRow, rowCount);
+        return leaf.toLeaf(childIndex, firstRow);
     }
 
     /** Creates the parent of {@code children}, which has at least one element. */

@@ -35,7 +35,7 @@ class GngStateTest {
             state = state.update(state.accumulate(rows));
             neuronCounts.add(state.getNeuronCount());
         }
-        assertThat(neuronCounts).containsExactly(8, 12, 18, 27, 32, 32, 32, 32);
+        assertThat(neuronCounts).containsExactly(8, 12, 18, 27, 32, 32, 32, 32, 32);
         float[] randomRows = Arrays.copyOf(rows.getValues(), 32 * rows.getDimension());
         assertThat(QuantizationErrorTest.computeError(rows, state.toSplitter().getCentres()))
                 .isLessThan(0.75 * QuantizationErrorTest.computeError(rows, randomRows));

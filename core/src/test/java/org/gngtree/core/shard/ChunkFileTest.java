@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.kernel.Hashes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,7 +73,7 @@ class ChunkFileTest {
         IntStream.range(0, 100).forEach(row -> reversed.addRow(rows, 99 - row));
         long expected = RowChecksum.sumRows(rows);
         assertThat(RowChecksum.sumRows(reversed)).isEqualTo(expected);
-        assertThat(sumRange(rows, 0, 30) + sumRange(rows, 30, 70)).isEqualTo(expected);
+        assertThat(Hashes.sumRows(rows, 0, 30) + Hashes.sumRows(rows, 30, 70)).isEqualTo(expected);
 
         reversed.getIds()[0] = 98;
         reversed.getIds()[1] = 99;
@@ -97,11 +98,5 @@ class ChunkFileTest {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         ChunkFile.write(output, instanceId, dimension, values);
         return output.toByteArray();
-    }
-
-    private static long sumRange(RowBlock rows, int firstRow, int rowCount) {
-        RowBlock range = new RowBlock(rows.getDimension(), rowCount);
-        range.copyRows(rows, firstRow, range.reserveRows(rowCount), rowCount);
-        return RowChecksum.sumRows(range);
     }
 }

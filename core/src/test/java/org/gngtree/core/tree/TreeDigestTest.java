@@ -63,7 +63,7 @@ class TreeDigestTest {
             values[index] = (Hashes.combine(1, index) >> 40) * 0x1p-23f;
         }
         assertThat(TreeFixtures.computeDigest(PARAMETERS, RowBlock.wrap(20, 0, values)))
-                .isEqualTo("62ac87158e660913d508cabf4a2ae31934a6b27b6f65c50728af0d446b17f5cd");
+                .isEqualTo("c9ab2307cf123dbf278ffa3c4a70db72b2f7c36bd9a157c87f3b8c2b5dcd7431");
     }
 
     /** A processor without the requested width runs its widest one, so only an upper bound on the name is asserted. */
