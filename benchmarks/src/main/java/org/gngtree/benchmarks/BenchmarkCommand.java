@@ -1,5 +1,6 @@
 package org.gngtree.benchmarks;
 
+import org.gngtree.api.NodeRole;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -92,7 +93,8 @@ abstract class BenchmarkCommand implements Callable<Integer> {
         QueryPlan plan = getQueryPlan();
         ClusterApi api = connection.createControlClient();
         DatasetStatus status = api.getDataset(dataset.getName());
-        List<String> endpoints = connection.selectQueryEndpoints(api);
+        long workerCount = api.getClusterStatus().nodes().stream().filter(node -> node.role() == NodeRole.WORKER).count();
+List<String> endpoints = connection.selectQueryEndpoints(api);
         LoadContext context = new LoadContext(
                 profile,
                 connection.createQueryClients(endpoints, profile.clientCount()),
@@ -124,8 +126,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                 new BenchmarkReport(
                         BenchmarkReport.FORMAT_VERSION,
                         status.name(),
-                        status.rowCount(),
-                        endpoints.size(),
+                        status.rowCount(), workerCount, endpoints.size(),
                         profile,
                         calibrationSeconds,
                         schedule.getReusedRangeQueryCount(),

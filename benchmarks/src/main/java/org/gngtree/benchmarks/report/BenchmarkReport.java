@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record BenchmarkReport(
         int formatVersion,
         String dataset,
-        long rowCount,
-        int endpointCount,
+        long rowCount, long workerCount, int endpointCount,
         LoadProfile load,
         double calibrationSeconds,
         long reusedRangeQueryCount,
@@ -34,8 +33,7 @@ public record BenchmarkReport(
         return new BenchmarkReport(
                 formatVersion,
                 dataset,
-                rowCount,
-                endpointCount,
+                rowCount, workerCount, endpointCount,
                 load,
                 calibrationSeconds,
                 reusedRangeQueryCount,
@@ -49,8 +47,7 @@ public record BenchmarkReport(
         return new BenchmarkReport(
                 formatVersion,
                 dataset,
-                rowCount,
-                endpointCount,
+                rowCount, workerCount, endpointCount,
                 load,
                 calibrationSeconds,
                 reusedRangeQueryCount,
