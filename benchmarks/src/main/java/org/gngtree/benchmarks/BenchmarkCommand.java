@@ -1,6 +1,5 @@
 package org.gngtree.benchmarks;
 
-import org.gngtree.api.NodeRole;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -14,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.NodeRole;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.benchmarks.load.ArrivalSchedule;
 import org.gngtree.benchmarks.load.LoadContext;
@@ -93,8 +93,10 @@ abstract class BenchmarkCommand implements Callable<Integer> {
         QueryPlan plan = getQueryPlan();
         ClusterApi api = connection.createControlClient();
         DatasetStatus status = api.getDataset(dataset.getName());
-        long workerCount = api.getClusterStatus().nodes().stream().filter(node -> node.role() == NodeRole.WORKER).count();
-List<String> endpoints = connection.selectQueryEndpoints(api);
+        long workerCount = api.getClusterStatus().nodes().stream()
+                .filter(node -> node.role() == NodeRole.WORKER)
+                .count();
+        List<String> endpoints = connection.selectQueryEndpoints(api);
         LoadContext context = new LoadContext(
                 profile,
                 connection.createQueryClients(endpoints, profile.clientCount()),
@@ -126,7 +128,9 @@ List<String> endpoints = connection.selectQueryEndpoints(api);
                 new BenchmarkReport(
                         BenchmarkReport.FORMAT_VERSION,
                         status.name(),
-                        status.rowCount(), workerCount, endpoints.size(),
+                        status.rowCount(),
+                        workerCount,
+                        endpoints.size(),
                         profile,
                         calibrationSeconds,
                         schedule.getReusedRangeQueryCount(),

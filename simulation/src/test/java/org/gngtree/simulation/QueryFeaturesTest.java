@@ -146,18 +146,26 @@ class QueryFeaturesTest {
         });
     }
 
-    /** With a worker down, the others hold uneven shares of an answer at the size limit, so one exceeds its first quota. */
+    /** Each box holds almost the largest answer in a few shards, so that some workers exceed their first quota. */
     @Test
-    void largestAnswerIsCompleteWhenAWorkerExceedsItsQuota() {
-        runScenario(Query.MAX_HIT_COUNT, () -> {
-            for (String worker : List.of("worker-3", "worker-1")) {
-                cluster.getNode(worker).getMachine().cutPower();
-                Answer answer = callApi(api -> api.runQuery(DATASET, FULL_BOX));
+    void largeAnswerIsCompleteWhenWorkersExceedTheirQuota() {
+        runScenario(4_000_000, () -> {
+            long maxRoundCount = 0;
+            for (float lower : new float[] {-1, -0.5f, 0}) {
+                QueryRequest query =
+                        QueryRequest.createBox(new float[] {lower, lower}, new float[] {lower + 0.99f, lower + 0.99f});
+                Answer answer = callApi(api -> api.runQuery(DATASET, query.withExplain()));
                 assertThat(Arrays.equals(
                                 answer.ids(),
-                                LongStream.range(0, Query.MAX_HIT_COUNT).toArray()))
+                                callApi(api -> api.runScan(DATASET, query)).ids()))
                         .isTrue();
+                maxRoundCount = Math.max(
+                        maxRoundCount,
+                        answer.explain().steps().stream()
+                                .filter(step -> step.name().equals("large"))
+                                .count());
             }
+            assertThat(maxRoundCount).isGreaterThan(1);
         });
     }
 

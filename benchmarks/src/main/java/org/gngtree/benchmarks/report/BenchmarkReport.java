@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record BenchmarkReport(
         int formatVersion,
         String dataset,
-        long rowCount, long workerCount, int endpointCount,
+        long rowCount,
+        long workerCount,
+        int endpointCount,
         LoadProfile load,
         double calibrationSeconds,
         long reusedRangeQueryCount,
@@ -33,7 +35,9 @@ public record BenchmarkReport(
         return new BenchmarkReport(
                 formatVersion,
                 dataset,
-                rowCount, workerCount, endpointCount,
+                rowCount,
+                workerCount,
+                endpointCount,
                 load,
                 calibrationSeconds,
                 reusedRangeQueryCount,
@@ -47,7 +51,9 @@ public record BenchmarkReport(
         return new BenchmarkReport(
                 formatVersion,
                 dataset,
-                rowCount, workerCount, endpointCount,
+                rowCount,
+                workerCount,
+                endpointCount,
                 load,
                 calibrationSeconds,
                 reusedRangeQueryCount,
