@@ -50,7 +50,8 @@ public final class BuildServices {
         RowExchange rowExchange = new RowExchange(node, workspaces);
         reduceTree = new ReduceTree(node, workspaces, rowExchange, recorder);
         levelTrainer = new LevelTrainer(node, workspaces, reduceTree, rowExchange, memoryPermits, recorder);
-        shardBuilder = new ShardBuilder(node, workspaces, replicator, rowExchange, memoryPermits, recorder);
+        shardBuilder =
+                new ShardBuilder(node, workspaces, replicator, rowExchange, memoryPermits, recorder, versionLoader);
     }
 
     /** Frees the memory and the scratch files of builds that have ended. */

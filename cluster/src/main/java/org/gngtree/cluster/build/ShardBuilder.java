@@ -10,6 +10,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
+import org.gngtree.cluster.query.VersionLoader;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -36,6 +37,7 @@ final class ShardBuilder {
     private final RowExchange rowExchange;
     private final Semaphore memoryPermits;
     private final BuildRecorder recorder;
+    private final VersionLoader versionLoader;
 
     ShardBuilder(
             NodeContext node,
@@ -43,7 +45,9 @@ final class ShardBuilder {
             BlobReplicator replicator,
             RowExchange rowExchange,
             Semaphore memoryPermits,
-            BuildRecorder recorder) {
+            BuildRecorder recorder,
+            VersionLoader versionLoader) {
+        this.versionLoader = versionLoader;
         this.recorder = recorder;
         this.node = node;
         this.replicator = replicator;
@@ -121,6 +125,9 @@ final class ShardBuilder {
             Blob expectedBlob = request.expectedBlob();
             if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
                 throw new IllegalStateException("the rebuilt shard " + name + " differs from the original");
+            }
+            if (expectedBlob == null) {
+                versionLoader.markBuiltShard(name);
             }
             return new Result(recordStep(request, "Sync", () -> file.commitAs(name)), summary.toBytes());
         }

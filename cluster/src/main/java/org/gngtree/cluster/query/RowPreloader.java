@@ -1,17 +1,18 @@
 package org.gngtree.cluster.query;
 
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.data.ByteSource;
 
 /**
  * Reads the shards that this worker answers for into the page cache, once each. Builds bypass that cache, and queries
@@ -29,6 +30,7 @@ final class RowPreloader {
     private final NodeContext node;
     private final BlobStore store;
     private final ShardCache shards;
+    private final Map<String, Long> fileSizes = new HashMap<>();
     private final Set<String> loadedNames = new HashSet<>();
 
     RowPreloader(NodeContext node, BlobStore store, ShardCache shards) {
@@ -37,29 +39,32 @@ final class RowPreloader {
         this.shards = shards;
     }
 
-    /** Loads the preferred shards that are not loaded yet, as far as they fit together. */
+    /** Loads the preferred shards that are not loaded yet, as far as they fit together. Published ones go first. */
     void preloadRows() {
         Catalog catalog = node.getCatalog();
-        List<Blob> preferred = store.listIntactNames().stream()
+        List<String> names = store.listIntactNames().stream()
                 .filter(name -> BlobNames.isShard(name) && shards.isPreferred(name))
-                .flatMap(name -> Stream.ofNullable(catalog.blobs().get(name)))
+                .sorted(Comparator.comparing(name -> !catalog.blobs().containsKey(name)))
                 .toList();
-        loadedNames.removeIf(name -> !catalog.blobs().containsKey(name));
+        fileSizes.keySet().retainAll(names);
+        loadedNames.retainAll(names);
         long freeBytes = (long) (node.settings().memoryBytes() * CACHE_BYTES_PER_HEAP_BYTE);
-        for (Blob shard : preferred) {
-            freeBytes -= shard.size();
-            if (freeBytes >= 0 && loadedNames.add(shard.name())) {
-                Tasks.tryAction("Preloading " + shard.name(), () -> readFile(shard));
+        for (String name : names) {
+            long size = fileSizes.computeIfAbsent(
+                    name, _ -> store.readBlob(name, Scheduler.WorkClass.DISK, ByteSource::getSize));
+            freeBytes -= size;
+            if (freeBytes >= 0 && loadedNames.add(name)) {
+                readFile(name, size);
             }
         }
     }
 
-    private void readFile(Blob shard) {
-        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(shard.size(), 1, BUFFER_BYTES));
-        for (long stepStart = 0; stepStart < shard.size(); stepStart += STEP_BYTES) {
+    private void readFile(String name, long size) {
+        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(size, 1, BUFFER_BYTES));
+        for (long stepStart = 0; stepStart < size; stepStart += STEP_BYTES) {
             long start = stepStart;
-            long end = Math.min(shard.size(), start + STEP_BYTES);
-            store.readBlob(shard.name(), Scheduler.WorkClass.BACKGROUND, source -> {
+            long end = Math.min(size, start + STEP_BYTES);
+            store.readBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
                 for (long position = start; position < end; position += buffer.capacity()) {
                     source.readFully(position, buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)));
                 }

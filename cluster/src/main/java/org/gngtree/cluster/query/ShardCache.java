@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -37,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
     /** The share of the budget up to which the shards that queries are sent to keep their full codes. */
-    private static final double SERVING_CODE_SHARE = 0.8;
-    /** The same for all other shards. */
+    private static final double SERVING_CODE_SHARE = 0.85;
+    /** The same for the other published shards, which hedged calls and failover reach. */
     private static final double OTHER_CODE_SHARE = 0.5;
     /** How far the shards that running searches hold may exceed the budget. */
     private static final long MAX_EXCESS_BYTES = 128L << 20;
@@ -48,6 +50,7 @@ public final class ShardCache {
     private final long budgetBytes;
     private final Memoizer<String, Boolean> openings = new Memoizer<>();
     private final Map<String, Entry> entries = new TreeMap<>();
+    private final Set<String> builtNames = ConcurrentHashMap.newKeySet();
     private long residentBytes;
 
     public ShardCache(NodeContext node, BlobStore store) {
@@ -110,6 +113,11 @@ public final class ShardCache {
                 "Loading " + name, () -> releaseEntry(acquireEntry(name, Scheduler.WorkClass.BACKGROUND)));
     }
 
+    /** Records that this worker is building shard {@code name}, and will therefore be its first replica. */
+    void markBuiltShard(String name) {
+        builtNames.add(name);
+    }
+
     /** Opens the shards that are about to be searched, and closes the others once they are idle. */
     public void maintainShards() {
         Catalog catalog = node.getCatalog();
@@ -117,6 +125,7 @@ public final class ShardCache {
             return;
         }
 
+        builtNames.removeIf(name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name)));
         SortedSet<String> expectedNames = store.listIntactNames();
         expectedNames.removeIf(name ->
                 !BlobNames.isShard(name) || !(isServing(name) || catalog.isOwnerActive(BlobNames.getOwnerId(name))));
@@ -144,12 +153,12 @@ public final class ShardCache {
         }
     }
 
-    /** Returns whether shard {@code name} belongs to a latest version, and this worker is its first healthy replica. */
+    /** Returns whether this worker is the first healthy replica of shard {@code name} of a latest or upcoming version. */
     boolean isPreferred(String name) {
         Blob blob = node.getCatalog().blobs().get(name);
-        return blob != null
-                && isServing(name)
-                && node.peers().orderByHealth(blob.replicas()).indexOf(node.getName()) == 0;
+        return blob == null
+                ? builtNames.contains(name)
+                : isServing(name) && node.peers().orderByHealth(blob.replicas()).indexOf(node.getName()) == 0;
     }
 
     private boolean isServing(String name) {
@@ -160,8 +169,9 @@ public final class ShardCache {
     }
 
     private boolean fitsCodes(String name, long codeBytes) {
-        return getResidentBytes() + codeBytes
-                <= budgetBytes * (isPreferred(name) ? SERVING_CODE_SHARE : OTHER_CODE_SHARE);
+        boolean isPublished = node.getCatalog().blobs().containsKey(name);
+        double share = isPreferred(name) ? SERVING_CODE_SHARE : isPublished ? OTHER_CODE_SHARE : 0;
+        return getResidentBytes() + codeBytes <= budgetBytes * share;
     }
 
     private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {

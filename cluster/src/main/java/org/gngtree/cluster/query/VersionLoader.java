@@ -64,6 +64,11 @@ public final class VersionLoader {
         return confirmedNames;
     }
 
+    /** Has this worker prepare shard {@code name}, which it is building, to answer queries from the switch on. */
+    public void markBuiltShard(String name) {
+        shards.markBuiltShard(name);
+    }
+
     /** Waits until the reachable nodes know {@code revision}. */
     public void activateRevision(long revision) {
         callReachableNodes(ACTIVATE, name -> revision);
