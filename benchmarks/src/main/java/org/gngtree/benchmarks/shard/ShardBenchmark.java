@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.DoubleStream;
+import org.gngtree.api.ApiJson;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
@@ -18,6 +20,7 @@ import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
 import org.gngtree.formats.VectorFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,8 +30,8 @@ import picocli.CommandLine.Option;
 public final class ShardBenchmark implements Callable<Integer> {
     private static final int DIMENSION = 64;
     private static final int SCAN_BLOCK_ROW_COUNT = 4096;
-    private static final long WARM_UP_NANOS = 1_000_000_000;
-    private static final int PASS_COUNT = 3;
+    private static final long WARM_UP_NANOS = 2_000_000_000;
+
     private static final int BATCH_SIZE = 60;
 
     @Option(names = "--directory", required = true, description = "The index of the input; built if it does not exist.")
@@ -64,6 +67,12 @@ public final class ShardBenchmark implements Callable<Integer> {
     @Option(names = "--checked-count", description = "The answers per workload that are compared with a full scan.")
     private int checkedQueryCount = 5;
 
+    @Option(names = "--passes", description = "The timed passes per workload and batch size.")
+    private int passCount = 1;
+
+    @Option(names = "--report", description = "A JSON file for the times, queries and answers of each workload.")
+    private @Nullable Path reportFile;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new ShardBenchmark()).execute(arguments));
     }
@@ -87,6 +96,7 @@ public final class ShardBenchmark implements Callable<Integer> {
         }
         BenchmarkIndex index = new BenchmarkIndex(directory, !nonResident, workerCount);
         List<float[]> probes = createProbes(generator);
+        List<WorkloadReport> reports = new ArrayList<>();
         List<FullScan> scans = new ArrayList<>();
         List<Hits> checkedAnswers = new ArrayList<>();
         for (String name : workloadNames) {
@@ -94,10 +104,18 @@ public final class ShardBenchmark implements Callable<Integer> {
             for (float[] probe : probes) {
                 queries.add(Workload.parse(name).createQuery(probe, index));
             }
-            List<Hits> answers = measureQueries(name, index, queries, 1);
-            if (!measureQueries(name, index, queries, BATCH_SIZE).equals(answers)) {
+            Measurement single = measureQueries(name, index, queries, 1);
+            Measurement batched = measureQueries(name, index, queries, BATCH_SIZE);
+            List<Hits> answers = single.answers;
+            if (!batched.answers.equals(answers)) {
                 throw new IllegalStateException("the answers of workload " + name + " differ in batches");
             }
+            reports.add(new WorkloadReport(
+                    name,
+                    single.millis,
+                    batched.millis,
+                    queries,
+                    answers.stream().map(Hits::ids).toList()));
             // Counting from the end includes a distant probe.
             queries.reversed().stream()
                     .limit(checkedQueryCount)
@@ -111,6 +129,9 @@ public final class ShardBenchmark implements Callable<Integer> {
                 throw new IllegalStateException("a checked answer differs from the full scan");
             }
             System.out.println(scans.size() + " answers equal the full scan");
+        }
+        if (reportFile != null) {
+            ApiJson.MAPPER.writeValue(reportFile.toFile(), reports);
         }
         return 0;
     }
@@ -128,34 +149,30 @@ public final class ShardBenchmark implements Callable<Integer> {
         return probes;
     }
 
-    /**
-     * Prints the mean time per query of each pass after the untimed ones, and the percentiles of a batch and the work per
-     * query in the last. Returns the answers.
-     */
-    private static List<Hits> measureQueries(String name, BenchmarkIndex index, List<Query> queries, int batchSize)
+    /** Prints the mean time per query and the percentiles of a batch in the passes after the untimed ones, and the work per query. */
+    private Measurement measureQueries(String name, BenchmarkIndex index, List<Query> queries, int batchSize)
             throws IOException {
         long warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
         List<Hits> answers = new ArrayList<>();
         while (System.nanoTime() < warmUpEndNanos) {
             runPass(index, queries, batchSize, answers);
         }
-        StringBuilder means = new StringBuilder();
-        double[] millis = {};
-        for (int pass = 0; pass < PASS_COUNT; pass++) {
-            millis = runPass(index, queries, batchSize, answers);
-            means.append(" %7.3f".formatted(Arrays.stream(millis).sum() / queries.size()));
+        DoubleStream.Builder batchMillis = DoubleStream.builder();
+        for (int pass = 0; pass < passCount; pass++) {
+            Arrays.stream(runPass(index, queries, batchSize, answers)).forEach(batchMillis);
         }
-        Arrays.sort(millis);
+        double[] millis = batchMillis.build().sorted().toArray();
+        double meanMillis = Arrays.stream(millis).sum() / passCount / queries.size();
         System.out.printf(
-                "%-8s batch %2d: ms/query%s, p50 %6.2f, p99 %6.2f; %4d hits, %s%n",
+                "%-8s batch %2d: %6.2f ms/query, p50 %6.2f, p99 %6.2f; %4d hits, %s%n",
                 name,
                 batchSize,
-                means,
+                meanMillis,
                 millis[millis.length / 2],
                 millis[millis.length * 99 / 100],
                 answers.stream().mapToLong(hits -> hits.ids().length).sum() / queries.size(),
                 index.describeWork(queries.size()));
-        return answers;
+        return new Measurement(meanMillis, answers);
     }
 
     /** Replaces the contents of {@code answers}, and returns the milliseconds of each batch. */
@@ -172,4 +189,8 @@ public final class ShardBenchmark implements Callable<Integer> {
         }
         return millis;
     }
+
+    private record Measurement(double millis, List<Hits> answers) {}
+
+    record WorkloadReport(String workload, double singleMs, double batchMs, List<Query> queries, List<long[]> ids) {}
 }

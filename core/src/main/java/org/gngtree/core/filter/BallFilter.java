@@ -31,6 +31,7 @@ public final class BallFilter implements LeafFilter {
     private final byte[] table;
     private final int[] rowCodes;
     private final float[] cellDistances = new float[2];
+
     private double inverseSquaredScale;
 
     public BallFilter(float[] vector) {
@@ -44,6 +45,7 @@ public final class BallFilter implements LeafFilter {
 
     @Override
     public void filterLeaf(Region leaf, double limit, byte[] codes, int offset, int rowCount, long[] masks) {
+
         double finiteLimit =
                 limit < Double.POSITIVE_INFINITY ? limit : Math.pow(leaf.computeEnclosingRadius(vector), 2);
         FilterKernels.SELECTED.scanBlocks(

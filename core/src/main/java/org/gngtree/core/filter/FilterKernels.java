@@ -1,6 +1,7 @@
 package org.gngtree.core.filter;
 
 import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.tree.Hyperbox;
 
 /**
  * The inner loops of code construction and filtering. The estimates and the distances to cells and to projected boxes depend on the vector width in their last bits.
@@ -69,10 +70,17 @@ interface FilterKernels {
     void measureCell(float[] positions, float[] cellWidths, int[] rowCodes, int axisCount, float[] distances);
 
     /**
-     * Returns the mask of the 64 bytes at {@code codes[offset]} whose two codes are each in the inclusive range between
-     * the same half of {@code firstCodePair} and of {@code lastCodePair}. The array must be padded.
+     * Returns a mask whose first {@code stride} bits are the rows of one code block that are in all {@code ranges} from
+     * index {@code start} below {@code end}. From its low byte up, a range holds the first codes of a pair of axes, the
+     * last codes minus the first, and the index of the pair. The array must be padded.
      */
-    long matchCodeRanges(byte[] codes, int offset, int firstCodePair, int lastCodePair);
+    long matchCodeRanges(byte[] codes, int offset, int stride, int[] ranges, int start, int end);
+
+    /**
+     * Sets {@code codes[axis]} to {@link LeafCodes#computeCode} of {@code point[axis]} on the grid of {@code box}, where
+     * the point is first moved into the box.
+     */
+    void computePointCodes(float[] point, Hyperbox box, long[] codes);
 
     /** Sets {@code differences[axis]} to {@code values[offset + axis] - origin[axis]}. */
     void subtractOrigin(float[] values, int offset, float[] origin, float[] differences);

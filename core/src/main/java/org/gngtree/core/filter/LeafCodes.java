@@ -24,7 +24,7 @@ public final class LeafCodes {
     public static final int CODE_MASK = CELL_COUNT - 1;
 
     /** Slightly below the cell count, so that the upper bound falls in the last cell without a clamp. */
-    private static final double GRID_EXTENT = CELL_COUNT - 0x1p-20;
+    static final double GRID_EXTENT = CELL_COUNT - 0x1p-20;
 
     private LeafCodes() {}
 

@@ -1,5 +1,7 @@
 package org.gngtree.core.filter;
 
+import org.gngtree.core.tree.Hyperbox;
+
 /** The filter kernels without the Vector API. {@link SimdFilterKernels} uses the static methods for its loop tails. */
 final class ScalarFilterKernels implements FilterKernels {
     @Override
@@ -146,18 +148,31 @@ final class ScalarFilterKernels implements FilterKernels {
     }
 
     @Override
-    public long matchCodeRanges(byte[] codes, int offset, int firstCodePair, int lastCodePair) {
+    public long matchCodeRanges(byte[] codes, int offset, int stride, int[] ranges, int start, int end) {
         long mask = 0;
-        for (int row = 0; row < LeafCodes.BLOCK_ROW_COUNT; row++) {
-            int lowCode = codes[offset + row] & LeafCodes.CODE_MASK;
-            int codePair = Byte.toUnsignedInt(codes[offset + row]);
-            boolean matches = lowCode >= (firstCodePair & LeafCodes.CODE_MASK)
-                    && lowCode <= (lastCodePair & LeafCodes.CODE_MASK)
-                    && codePair >= firstCodePair
-                    && codePair <= lastCodePair;
+        for (int row = 0; row < stride; row++) {
+            boolean matches = true;
+            for (int index = start; index < end; index++) {
+                int range = ranges[index];
+                int spans = Byte.toUnsignedInt((byte) (range >>> Byte.SIZE));
+                int steps = Byte.toUnsignedInt((byte) (codes[offset + (range >>> Short.SIZE) * stride + row] - range));
+                matches &= steps <= spans && (steps & LeafCodes.CODE_MASK) <= (spans & LeafCodes.CODE_MASK);
+            }
             mask |= (matches ? 1L : 0L) << row;
         }
         return mask;
+    }
+
+    @Override
+    public void computePointCodes(float[] point, Hyperbox box, long[] codes) {
+        computePointCodesFrom(0, point, box, codes);
+    }
+
+    static void computePointCodesFrom(int firstAxis, float[] point, Hyperbox box, long[] codes) {
+        for (int axis = firstAxis; axis < point.length; axis++) {
+            float value = Math.min(Math.max(point[axis], box.lower()[axis]), box.upper()[axis]);
+            codes[axis] = LeafCodes.computeCode(value, box.lower()[axis], LeafCodes.computeScale(box, axis));
+        }
     }
 
     @Override

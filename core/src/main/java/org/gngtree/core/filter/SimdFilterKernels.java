@@ -9,6 +9,7 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
+import org.gngtree.core.tree.Hyperbox;
 
 /** The filter kernels on the Vector API, for vectors of 128 to 512 bits. */
 final class SimdFilterKernels implements FilterKernels {
@@ -33,8 +34,7 @@ final class SimdFilterKernels implements FilterKernels {
     };
     private static final int FLOAT_BIAS_BITS = Float.floatToRawIntBits(FLOAT_ROUNDING_BIAS);
 
-    /** A scan ends early once all its rows exceed the threshold. See journal/shard-format.md for other intervals. */
-    private static final int PAIRS_PER_EXIT_CHECK = 8;
+    private static final long LANE_MASK = LeafCodes.getRowMask(BYTES.length());
 
     private static DoubleVector loadDoubles(float[] values, int offset) {
         return (DoubleVector)
@@ -193,23 +193,23 @@ final class SimdFilterKernels implements FilterKernels {
     @Override
     public void scanBlocks(
             byte[] codes, int offset, int rowCount, int pairCount, byte[] table, int threshold, long[] masks) {
-        long laneMask = LeafCodes.getRowMask(BYTES.length());
         for (int row = 0; row < rowCount; row += BYTES.length()) {
             int block = row / LeafCodes.BLOCK_ROW_COUNT;
             int lane = row % LeafCodes.BLOCK_ROW_COUNT;
-            if ((masks[block] >>> lane & laneMask) != 0) {
-                long matches = scanLanes(
+            if ((masks[block] >>> lane & LANE_MASK) != 0) {
+                long failures = scanLanes(
                         codes,
                         offset + (row - lane) * pairCount + lane,
                         LeafCodes.getStride(row, rowCount),
                         pairCount,
                         table,
                         threshold);
-                masks[block] &= ~((matches ^ laneMask) << lane);
+                masks[block] &= ~(failures << lane);
             }
         }
     }
 
+    /** Returns the mask of the lanes whose sum exceeds {@code threshold}. */
     private static long scanLanes(byte[] codes, int offset, int stride, int pairCount, byte[] table, int threshold) {
         ByteVector sums = ByteVector.zero(BYTES);
         for (int pair = 0; pair < pairCount; pair++) {
@@ -226,27 +226,55 @@ final class SimdFilterKernels implements FilterKernels {
             ByteVector highEntries =
                     highCodes.selectFrom(ByteVector.fromArray(BYTES, table, tableOffset + LeafCodes.CELL_COUNT));
             sums = sums.lanewise(VectorOperators.SUADD, lowEntries.lanewise(VectorOperators.SUADD, highEntries));
-            if ((pair + 1) % PAIRS_PER_EXIT_CHECK == 0
-                    && !sums.compare(VectorOperators.ULE, (byte) threshold).anyTrue()) {
-                return 0;
-            }
         }
-        return sums.compare(VectorOperators.ULE, (byte) threshold).toLong();
+        return sums.compare(VectorOperators.UGT, (byte) threshold).toLong();
     }
 
     @Override
-    public long matchCodeRanges(byte[] codes, int offset, int firstCodePair, int lastCodePair) {
-        // Once the low code is in its range, comparing whole bytes decides the high code.
-        int spans = lastCodePair - firstCodePair;
-        long mask = 0;
-        for (int row = 0; row < LeafCodes.BLOCK_ROW_COUNT; row += BYTES.length()) {
-            ByteVector steps = ByteVector.fromArray(BYTES, codes, offset + row).sub((byte) firstCodePair);
-            long lowMask = steps.and((byte) LeafCodes.CODE_MASK)
-                    .compare(VectorOperators.ULE, (byte) (spans & LeafCodes.CODE_MASK))
-                    .toLong();
-            mask |= (lowMask & steps.compare(VectorOperators.ULE, (byte) spans).toLong()) << row;
+    public long matchCodeRanges(byte[] codes, int offset, int stride, int[] ranges, int start, int end) {
+        long failures = 0;
+        for (int lane = 0; lane < stride; lane += BYTES.length()) {
+            failures |= matchLanes(codes, offset + lane, stride, ranges, start, end) << lane;
         }
-        return mask;
+        return ~failures;
+    }
+
+    /** Returns the mask of the lanes that are outside a range. Once the low code is inside, whole bytes decide the high code. */
+    private static long matchLanes(byte[] codes, int offset, int stride, int[] ranges, int start, int end) {
+        ByteVector excess = ByteVector.zero(BYTES);
+        for (int index = start; index < end; index++) {
+            int range = ranges[index];
+            ByteVector spans = ByteVector.broadcast(BYTES, (byte) (range >>> Byte.SIZE));
+            ByteVector steps = ByteVector.fromArray(BYTES, codes, offset + (range >>> Short.SIZE) * stride)
+                    .sub((byte) range);
+            excess = excess.or(steps.lanewise(VectorOperators.SUSUB, spans))
+                    .or(steps.and((byte) LeafCodes.CODE_MASK)
+                            .lanewise(VectorOperators.SUSUB, spans.and((byte) LeafCodes.CODE_MASK)));
+        }
+        return excess.compare(VectorOperators.NE, (byte) 0).toLong();
+    }
+
+    @Override
+    public void computePointCodes(float[] point, Hyperbox box, long[] codes) {
+        int axis = 0;
+        for (; axis < DOUBLES.loopBound(point.length); axis += DOUBLES.length()) {
+            DoubleVector origins = loadDoubles(box.lower(), axis);
+            DoubleVector widths = loadDoubles(box.upper(), axis).sub(origins);
+            // A zero width has a zero offset, so any finite scale gives its code.
+            DoubleVector scales =
+                    DoubleVector.broadcast(DOUBLES, LeafCodes.GRID_EXTENT).div(widths.max(Float.MIN_VALUE));
+            loadDoubles(point, axis)
+                    .sub(origins)
+                    .max(0.0)
+                    .min(widths)
+                    .mul(scales)
+                    .sub(0.5)
+                    .add(DOUBLE_ROUNDING_BIAS)
+                    .reinterpretAsLongs()
+                    .and(LeafCodes.CODE_MASK)
+                    .intoArray(codes, axis);
+        }
+        ScalarFilterKernels.computePointCodesFrom(axis, point, box, codes);
     }
 
     @Override

@@ -14,6 +14,9 @@ public final class SplitPlanes {
     /** journal/search-speed.md compares one step with four. */
     private static final int MAX_STEP_COUNT = 4;
 
+    /** Further steps seldom multiply the squared distance by more than this, so a smaller bound is left as it is. */
+    private static final double MAX_EXPECTED_GROWTH = 4;
+
     /** Rounds a difference of two estimates, and a short sum of products, toward the safe side. */
     private static final double MARGIN = 4 * FilterKernels.RELATIVE_ERROR;
 
@@ -144,6 +147,9 @@ public final class SplitPlanes {
                 offset = newOffset;
                 // The normal ends on the boundary of the half-space, so these are equal up to rounding.
                 squaredLength = offset;
+                if (squaredLength * MAX_EXPECTED_GROWTH < limit) {
+                    break;
+                }
             }
             return new Halfspace(normal, sumSquares(normal), offset, termLengthSum);
         }

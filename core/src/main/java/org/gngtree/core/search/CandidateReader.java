@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.shard.LeafRows;
+import org.gngtree.core.shard.RowDecoder;
 import org.gngtree.core.shard.ShardNode;
 import org.gngtree.core.shard.StoredSubtree;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +25,21 @@ final class CandidateReader {
     private final HitCollector collector;
     private final SearchCounts counts;
     private final RecordReader reader;
+    private final RowDecoder decoder;
     private final float[] rowValues;
     private final List<LeafCandidates> leaves = new ArrayList<>();
     private int[] rows = new int[INITIAL_CAPACITY];
     private double[] lowerBounds = new double[INITIAL_CAPACITY];
     private int candidateCount;
     private StoredSubtree.@Nullable CodeSlice codeSlice;
+    private @Nullable ShardNode codeLeaf;
 
     CandidateReader(QueryShape shape, HitCollector collector, SearchCounts counts, RecordReader reader, int dimension) {
         this.shape = shape;
         this.collector = collector;
         this.counts = counts;
         this.reader = reader;
+        this.decoder = new RowDecoder(dimension);
         this.rowValues = new float[dimension];
     }
 
@@ -62,10 +66,13 @@ final class CandidateReader {
     }
 
     /** Returns the codes of {@code leaf}, which are valid until the next call on this object that reads a file. */
+    @SuppressWarnings("ReferenceEquality") // Equal nodes of different subtrees have their own codes.
     StoredSubtree.CodeSlice loadCodes(StoredSubtree subtree, ShardNode leaf) throws IOException {
-        StoredSubtree.CodeSlice slice = subtree.loadCodes(leaf, codeSlice);
-        codeSlice = slice;
-        return slice;
+        if (codeSlice == null || leaf != codeLeaf) {
+            codeSlice = subtree.loadCodes(leaf, codeSlice);
+            codeLeaf = leaf;
+        }
+        return codeSlice;
     }
 
     /** Reads the candidates whose lower bound is at most {@code limit}, and forgets all. */
@@ -100,7 +107,7 @@ final class CandidateReader {
                 leafRows.loadRows(reader, row, loadedEnd);
                 counts.countRead(loadedEnd - row);
             }
-            long id = leafRows.decodeRow(reader, row, rowValues);
+            long id = leafRows.decodeRow(reader, decoder, row, rowValues);
             counts.countComparison();
             collector.offerHit(id, shape.measureRow(rowValues, 0));
             // Ids ascend within a leaf, so all later rows have ids above this one.

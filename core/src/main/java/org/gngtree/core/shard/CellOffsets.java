@@ -25,12 +25,12 @@ final class CellOffsets {
     private final long[] pairBits;
     private final long[] pairBitCounts;
 
-    CellOffsets(int dimension) {
+    CellOffsets(int dimension, int maxRowCount) {
         this.dimension = dimension;
         vectorEnd = IS_SIMD ? SimdCellOffsets.getVectorEnd(dimension) : 0;
-        lowerEnds = new float[LeafCodes.GROUP_ROW_COUNT * vectorEnd];
+        lowerEnds = new float[maxRowCount * vectorEnd];
         upperEnds = new float[lowerEnds.length];
-        cells = new long[LeafCodes.GROUP_ROW_COUNT * dimension];
+        cells = new long[maxRowCount * dimension];
         pairBits = new long[Math.ceilDiv(dimension, 2)];
         pairBitCounts = new long[pairBits.length];
     }
@@ -46,6 +46,11 @@ final class CellOffsets {
                 cells[row * dimension + axis] = RowFormat.describeCell(box.lower()[axis], box.upper()[axis], code);
             }
         }
+    }
+
+    /** Returns the result of {@link RowFormat#describeCell} for the first row of the group. */
+    long getFirstRowCell(int axis) {
+        return axis < vectorEnd ? RowFormat.describeCell(lowerEnds[axis], upperEnds[axis]) : cells[axis];
     }
 
     /** Computes the pairs of row {@code groupRow} of the group, at {@code values[offset]}. Returns whether every offset fits. */

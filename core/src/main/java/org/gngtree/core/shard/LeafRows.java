@@ -45,36 +45,30 @@ public final class LeafRows {
     }
 
     /** Verifies a loaded row, copies it to {@code values} and returns its id. */
-    public long decodeRow(RecordReader reader, int row, float[] values) throws CorruptDataException {
+    public long decodeRow(RecordReader reader, RowDecoder decoder, int row, float[] values)
+            throws CorruptDataException {
         int index = row - leaf.firstRow();
         int offset = reader.locateRecord(index);
         byte[] bytes = reader.getBytes();
         if (isPacked) {
-            unpackValues(bytes, offset + idSize, index, values);
+            unpackValues(decoder, bytes, offset + idSize, index, values);
         } else {
             FloatCodec.decodeFloats(bytes, offset + idSize, values, 0, values.length);
         }
         return leaf.minId() + ((long) RowFormat.LONGS.get(bytes, offset) & (-1L >>> (Long.SIZE - idSize * Byte.SIZE)));
     }
 
-    private void unpackValues(byte[] bytes, int offset, int index, float[] values) throws CorruptDataException {
-        float[] lower = leaf.region().box().lower();
-        float[] upper = leaf.region().box().upper();
-        int codeOffset = codes.offset() + LeafCodes.locateRow(index, values.length);
-        int codeStride = LeafCodes.getStride(index, leaf.rowCount());
+    private void unpackValues(RowDecoder decoder, byte[] bytes, int offset, int index, float[] values)
+            throws CorruptDataException {
+        decoder.locateCells(
+                leaf.region().box(),
+                codes.codes(),
+                codes.offset() + LeafCodes.locateRow(index, values.length),
+                LeafCodes.getStride(index, leaf.rowCount()));
         int endBit = (layout.recordSize() - idSize) * Byte.SIZE;
-        int bit = 0;
-        for (int axis = 0; axis < values.length; axis++) {
-            long cell = RowFormat.describeCell(
-                    lower[axis], upper[axis], LeafCodes.getCode(codes.codes(), codeOffset, codeStride, axis));
-            long window = (long) RowFormat.LONGS.get(bytes, offset + (bit >>> 3)) >>> (bit & (Byte.SIZE - 1));
-            values[axis] = Float.intBitsToFloat(
-                    RowFormat.getFirstBits(cell) + (int) (window & ((1L << RowFormat.getBitCount(cell)) - 1)));
-            bit += RowFormat.getBitCount(cell);
-            if (bit > endBit) {
-                throw new CorruptDataException("the codes of row %d at position %d need more than its %d bits"
-                        .formatted(index, layout.position(), endBit));
-            }
+        if (!decoder.unpackValues(bytes, offset, endBit, values)) {
+            throw new CorruptDataException("the codes of row %d at position %d need more than its %d bits"
+                    .formatted(index, layout.position(), endBit));
         }
     }
 }

@@ -27,7 +27,7 @@ final class RowEncoder {
     RowEncoder(SectionWriter writer, int dimension) {
         this.writer = writer;
         this.dimension = dimension;
-        this.offsets = new CellOffsets(dimension);
+        this.offsets = new CellOffsets(dimension, LeafCodes.GROUP_ROW_COUNT);
         this.slotSize = dimension * Float.BYTES + Long.BYTES;
     }
 

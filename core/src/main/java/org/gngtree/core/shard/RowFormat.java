@@ -38,8 +38,14 @@ final class RowFormat {
         double margin = width * CELL_MARGIN;
         double cellWidth = width / LeafCodes.CELL_COUNT;
         // Subtraction keeps the sign of a zero bound on an axis of zero width.
-        int firstBits = Float.floatToRawIntBits((float) (lower - (margin - code * cellWidth)));
-        int lastBits = Float.floatToRawIntBits((float) (upper - ((LeafCodes.CODE_MASK - code) * cellWidth - margin)));
+        return describeCell((float) (lower - (margin - code * cellWidth)), (float)
+                (upper - ((LeafCodes.CODE_MASK - code) * cellWidth - margin)));
+    }
+
+    /** Like {@link #describeCell(float, float, int)}, for the cell between two ends. */
+    static long describeCell(float lowerEnd, float upperEnd) {
+        int firstBits = Float.floatToRawIntBits(lowerEnd);
+        int lastBits = Float.floatToRawIntBits(upperEnd);
         int span = Math.abs(lastBits - firstBits) | ((firstBits ^ lastBits) >> (Integer.SIZE - 1));
         return ((long) Math.min(firstBits, lastBits) << Integer.SIZE)
                 | (Integer.SIZE - Integer.numberOfLeadingZeros(span));

@@ -130,12 +130,13 @@ final class SubtreeVerifier {
     private void readLeafRows(ShardNode leaf, LeafRows rows) throws IOException {
         leafRows.clear();
         float[] values = new float[leafRows.getDimension()];
+        RowDecoder decoder = new RowDecoder(values.length);
         int endRow = leaf.firstRow() + leaf.rowCount();
         for (int row = leaf.firstRow(); row < endRow; ) {
             int loadEnd = row + Math.min(endRow - row, rows.getMaxLoadCount());
             rows.loadRows(reader, row, loadEnd);
             for (; row < loadEnd; row++) {
-                leafRows.addRow(rows.decodeRow(reader, row, values), values, 0);
+                leafRows.addRow(rows.decodeRow(reader, decoder, row, values), values, 0);
             }
         }
     }

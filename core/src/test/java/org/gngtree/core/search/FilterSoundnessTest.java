@@ -59,6 +59,10 @@ class FilterSoundnessTest {
             for (int trial = 0; trial < 4; trial++) {
                 checkBall(rows, region, codes, generator.generateVector());
                 checkBox(rows, region, codes, generator.generateBox(-1, 1));
+                // A box of one point has the row on its boundary on every axis.
+                int offset = random.nextInt(rowCount) * dimension;
+                float[] point = Arrays.copyOfRange(rows.getValues(), offset, offset + dimension);
+                checkBox(rows, region, codes, new Query.Box(point, point, -1, 1));
             }
         }
     }

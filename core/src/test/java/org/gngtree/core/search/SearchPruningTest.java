@@ -13,6 +13,7 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.Shard;
 import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.shard.TestIndex;
@@ -98,6 +99,36 @@ class SearchPruningTest {
                 .isNotNull();
         assertThat(counts.getFilteredRowCount()).isBetween(10L, ROW_COUNT / 4L);
         assertThat(counts.getComparedRowCount()).isBetween(10L, ROW_COUNT / 50L);
+    }
+
+    /** The rows span an oblique subspace, where hyperboxes and balls alone select 29% of the shards. */
+    @Test
+    void planesExcludeMostShardsOfLowRankRows() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.LOW_RANK, ROW_COUNT, DIMENSION);
+        Manifest manifest = TestIndex.build(rows, 256, 2000).manifest();
+        ShardRouter router = new ShardRouter(manifest);
+        int queryCount = 20;
+        int selectedCount = 0;
+        for (int row = 0; row < queryCount; row++) {
+            Query query =
+                    new Query.Knn(Arrays.copyOfRange(rows.getValues(), row * DIMENSION, (row + 1) * DIMENSION), 10);
+            selectedCount += router.selectShards(
+                            query, IndependentScan.scanRows(rows, query).getBound(query))
+                    .cardinality();
+        }
+        assertThat(selectedCount)
+                .isBetween(queryCount, queryCount * manifest.getPlan().getShardCount() / 5);
+    }
+
+    /** The query is the centre of a cell, whose only row is farther away than a row in the next cell. */
+    @Test
+    void knnIsRepeatedIfThePredictedLimitWasTooLow() throws IOException {
+        RowBlock rows = RowBlock.wrap(2, 0, new float[] {0, 0, 16, 16, 8.01f, 8.01f, 9.1f, 8.5f});
+        Query query = new Query.Knn(new float[] {8.5f, 8.5f}, 1);
+
+        assertThat(ShardSearcher.search(TestIndex.build(rows, 4, 4).openShards(true), query, Double.POSITIVE_INFINITY)
+                        .ids())
+                .containsExactly(3);
     }
 
     @Test

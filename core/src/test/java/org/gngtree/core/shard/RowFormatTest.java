@@ -81,7 +81,8 @@ class RowFormatTest {
             float[] values = new float[rows.getDimension()];
             for (int row = rows.getRowCount() - 1; row >= 0; row--) {
                 stored.loadRows(reader, row, row + 1);
-                assertThat(stored.decodeRow(reader, row, values)).isEqualTo(rows.getIds()[row]);
+                assertThat(stored.decodeRow(reader, new RowDecoder(values.length), row, values))
+                        .isEqualTo(rows.getIds()[row]);
                 assertThat(values)
                         .isEqualTo(
                                 Arrays.copyOfRange(rows.getValues(), row * values.length, (row + 1) * values.length));
