@@ -6,6 +6,7 @@ Usage: measure_faiss.py ROWS.fbin REPORT.json
 import json
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import faiss
 import numpy as np
 
 BATCH_SIZE = 60
+MIN_PHASE_SECONDS = 2
 # Faiss computes distances in float32, so its answers can differ at the boundary.
 MIN_SHARED_HIT_FRACTION = 0.98
 
@@ -21,16 +23,28 @@ def measure_workload(index: faiss.IndexFlatL2, result: dict[str, Any]) -> dict[s
     queries = result["queries"]
     vectors = np.array([query["vector"] for query in queries], dtype=np.float32)
     index.search(vectors[:BATCH_SIZE], 1)  # Untimed, like the first pass of ShardBenchmark.
-    start_time = time.perf_counter()
-    answers = [search_query(index, vectors[row : row + 1], query) for row, query in enumerate(queries)]
-    times = {"single_ms": 1000 * (time.perf_counter() - start_time) / len(queries)}
+    answers, single_ms = time_passes(
+        lambda: [search_query(index, vectors[row : row + 1], query) for row, query in enumerate(queries)]
+    )
     check_answers(result, answers)
+    times = {"single_ms": single_ms / len(queries)}
     if "k" in queries[0]:
-        start_time = time.perf_counter()
-        for row in range(0, len(vectors), BATCH_SIZE):
-            index.search(vectors[row : row + BATCH_SIZE], queries[0]["k"])
-        times["batch_ms"] = 1000 * (time.perf_counter() - start_time) / len(queries)
+        batches = [vectors[row : row + BATCH_SIZE] for row in range(0, len(vectors), BATCH_SIZE)]
+        _, batch_ms = time_passes(lambda: [index.search(batch, queries[0]["k"])[1] for batch in batches])
+        times["batch_ms"] = batch_ms / len(queries)
     return times
+
+
+def time_passes(run_pass: Callable[[], list[np.ndarray]]) -> tuple[list[np.ndarray], float]:
+    """Repeat run_pass for at least MIN_PHASE_SECONDS. Return its last result and its mean time in milliseconds."""
+    start_time = time.perf_counter()
+    pass_count = 0
+    while True:
+        answers = run_pass()
+        pass_count += 1
+        seconds = time.perf_counter() - start_time
+        if seconds >= MIN_PHASE_SECONDS:
+            return answers, 1000 * seconds / pass_count
 
 
 def search_query(index: faiss.IndexFlatL2, vector: np.ndarray, query: dict[str, Any]) -> np.ndarray:

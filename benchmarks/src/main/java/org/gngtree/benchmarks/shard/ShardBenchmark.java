@@ -30,7 +30,8 @@ import picocli.CommandLine.Option;
 public final class ShardBenchmark implements Callable<Integer> {
     private static final int DIMENSION = 64;
     private static final int SCAN_BLOCK_ROW_COUNT = 4096;
-    private static final long WARM_UP_NANOS = 2_000_000_000;
+    /** The untimed passes, and then the timed ones, continue for at least this long. */
+    private static final long MIN_PHASE_NANOS = 2_000_000_000;
 
     private static final int BATCH_SIZE = 60;
 
@@ -66,9 +67,6 @@ public final class ShardBenchmark implements Callable<Integer> {
 
     @Option(names = "--checked-count", description = "The answers per workload that are compared with a full scan.")
     private int checkedQueryCount = 5;
-
-    @Option(names = "--passes", description = "The timed passes per workload and batch size.")
-    private int passCount = 1;
 
     @Option(names = "--report", description = "A JSON file for the times, queries and answers of each workload.")
     private @Nullable Path reportFile;
@@ -150,18 +148,12 @@ public final class ShardBenchmark implements Callable<Integer> {
     }
 
     /** Prints the mean time per query and the percentiles of a batch in the passes after the untimed ones, and the work per query. */
-    private Measurement measureQueries(String name, BenchmarkIndex index, List<Query> queries, int batchSize)
+    private static Measurement measureQueries(String name, BenchmarkIndex index, List<Query> queries, int batchSize)
             throws IOException {
-        long warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
         List<Hits> answers = new ArrayList<>();
-        while (System.nanoTime() < warmUpEndNanos) {
-            runPass(index, queries, batchSize, answers);
-        }
-        DoubleStream.Builder batchMillis = DoubleStream.builder();
-        for (int pass = 0; pass < passCount; pass++) {
-            Arrays.stream(runPass(index, queries, batchSize, answers)).forEach(batchMillis);
-        }
-        double[] millis = batchMillis.build().sorted().toArray();
+        runPasses(index, queries, batchSize, answers);
+        double[] millis = runPasses(index, queries, batchSize, answers);
+        int passCount = millis.length / Math.ceilDiv(queries.size(), batchSize);
         double meanMillis = Arrays.stream(millis).sum() / passCount / queries.size();
         System.out.printf(
                 "%-8s batch %2d: %6.2f ms/query, p50 %6.2f, p99 %6.2f; %4d hits, %s%n",
@@ -173,6 +165,17 @@ public final class ShardBenchmark implements Callable<Integer> {
                 answers.stream().mapToLong(hits -> hits.ids().length).sum() / queries.size(),
                 index.describeWork(queries.size()));
         return new Measurement(meanMillis, answers);
+    }
+
+    /** Returns the sorted milliseconds of all batches. */
+    private static double[] runPasses(BenchmarkIndex index, List<Query> queries, int batchSize, List<Hits> answers)
+            throws IOException {
+        DoubleStream.Builder millis = DoubleStream.builder();
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < MIN_PHASE_NANOS) {
+            Arrays.stream(runPass(index, queries, batchSize, answers)).forEach(millis);
+        }
+        return millis.build().sorted().toArray();
     }
 
     /** Replaces the contents of {@code answers}, and returns the milliseconds of each batch. */
