@@ -1,6 +1,8 @@
 package org.gngtree.benchmarks.shard;
 
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,8 +32,10 @@ import picocli.CommandLine.Option;
 public final class ShardBenchmark implements Callable<Integer> {
     private static final int DIMENSION = 64;
     private static final int SCAN_BLOCK_ROW_COUNT = 4096;
-    /** The untimed passes, and then the timed ones, continue for at least this long. */
     private static final long MIN_PHASE_NANOS = 2_000_000_000;
+
+    /** The JIT compiler shares the core, so a phase in which it worked longer than this is repeated. */
+    private static final long MAX_COMPILE_MILLIS = 100;
 
     private static final int BATCH_SIZE = 60;
 
@@ -147,12 +151,17 @@ public final class ShardBenchmark implements Callable<Integer> {
         return probes;
     }
 
-    /** Prints the mean time per query and the percentiles of a batch in the passes after the untimed ones, and the work per query. */
+    /** Prints the mean time per query and the percentiles of a batch in the last phase, and the work per query. */
     private static Measurement measureQueries(String name, BenchmarkIndex index, List<Query> queries, int batchSize)
             throws IOException {
         List<Hits> answers = new ArrayList<>();
-        runPasses(index, queries, batchSize, answers);
-        double[] millis = runPasses(index, queries, batchSize, answers);
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        double[] millis;
+        long compileStartMillis;
+        do {
+            compileStartMillis = compiler.getTotalCompilationTime();
+            millis = runPasses(index, queries, batchSize, answers);
+        } while (compiler.getTotalCompilationTime() - compileStartMillis > MAX_COMPILE_MILLIS);
         int passCount = millis.length / Math.ceilDiv(queries.size(), batchSize);
         double meanMillis = Arrays.stream(millis).sum() / passCount / queries.size();
         System.out.printf(
@@ -167,7 +176,7 @@ public final class ShardBenchmark implements Callable<Integer> {
         return new Measurement(meanMillis, answers);
     }
 
-    /** Returns the sorted milliseconds of all batches. */
+    /** Runs one phase, and returns the sorted milliseconds of its batches. */
     private static double[] runPasses(BenchmarkIndex index, List<Query> queries, int batchSize, List<Hits> answers)
             throws IOException {
         DoubleStream.Builder millis = DoubleStream.builder();
