@@ -10,17 +10,23 @@ const MAX_FINISHED_BUILD_COUNT = 50;
 let builds = [];
 let selectedBuildId = null;
 
+/** Prefers the build that makes progress to those that have yielded to it. */
+function findRunningBuild(builds) {
+  const running = builds.filter((build) => build.state === 'running');
+  return running.find((build) => !build.waiting_reason) ?? running[0];
+}
+
 /** Returns the build that the user selected, or else the running one, or else the latest committed one. */
 export function getSelectedBuild() {
   return builds.find((build) => build.id === selectedBuildId)
-    ?? builds.find((build) => build.state === 'running')
+    ?? findRunningBuild(builds)
     ?? builds.findLast((build) => build.state === 'committed');
 }
 
 export async function refreshBuilds() {
   ({ builds } = await callApi('builds'));
   renderBuilds();
-  const running = builds.find((build) => build.state === 'running');
+  const running = findRunningBuild(builds);
   const queuedCount = builds.filter((build) => build.state === 'queued').length;
   setContent('queue-summary', `${running ? 1 : 0} running, ${queuedCount} queued`);
   return [running

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
@@ -14,6 +16,7 @@ import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.EventLoop;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.workload.BuildClient;
@@ -50,6 +53,16 @@ final class ScriptedCluster {
         builds = new BuildClient(cluster, buildHistory);
         importer = new Importer(cluster, dataset);
         queries = new QueryClient(cluster, dataset);
+    }
+
+    Blob findFirstChunk() {
+        Catalog catalog = cluster.getCommittedCatalog();
+        return catalog.requireBlob(
+                catalog.requireDataset(dataset.getName()).input().findChunk(0).blobName());
+    }
+
+    List<SimulatedNode> listHolders(Blob blob) {
+        return blob.replicas().stream().map(cluster::getNode).toList();
     }
 
     /** Runs {@code scenario} once all nodes are ready, and then checks every digest, answer and label of its history. */

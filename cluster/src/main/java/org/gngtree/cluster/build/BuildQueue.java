@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
@@ -23,16 +24,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the queued builds on the leader, one at a time in submission order.
+ * Runs the queued builds on the leader, one at a time. The builds of a dataset run in submission order.
  *
- * <p>A build that meets an unavailable resource waits and says why. It fails only if its input is confirmed lost or a
- * defect recurs.
+ * <p>A build that meets an unavailable resource waits, says why, and lets the builds of other datasets overtake it. It
+ * fails only if its input is confirmed lost or a defect recurs.
  */
 public final class BuildQueue {
     private static final Logger LOG = LoggerFactory.getLogger(BuildQueue.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     /** A worker rereads a file that failed one read, so a report of loss must persist before it is believed. */
     private static final Duration LOSS_CONFIRMATION_DELAY = Duration.ofSeconds(30);
+
+    /** A running build that yields resumes from its checkpoint, so it first waits for a short outage to end. */
+    private static final Duration YIELD_DELAY = Duration.ofSeconds(60);
 
     private static final int MAX_DEFECT_COUNT = 3;
 
@@ -50,15 +54,31 @@ public final class BuildQueue {
 
     /** Runs builds until the leadership ends. */
     public void runBuilds() {
+        Set<Long> waitingIds = new HashSet<>();
         while (leadership.isCurrent()) {
             Catalog catalog = leadership.getCatalog();
-            Optional<Build> build = catalog.findActiveBuild();
-            if (build.isEmpty()) {
+            Optional<Build> next = catalog.listEligibleBuilds().stream()
+                    .filter(build -> !waitingIds.contains(build.id()))
+                    .findFirst();
+            if (next.isPresent()) {
+                long buildId = next.get().id();
+                Tasks.tryAction("Build " + buildId, () -> runBuild(next.get()));
+                if (isUnfinished(buildId)) {
+                    waitingIds.add(buildId);
+                } else {
+                    waitingIds.clear();
+                }
+            } else if (waitingIds.isEmpty()) {
                 leadership.awaitChange(catalog.revision(), RETRY_DELAY);
-            } else if (!Tasks.tryAction("Build " + build.get().id(), () -> runBuild(build.get()))) {
+            } else {
+                waitingIds.clear();
                 node.tasks().sleep(RETRY_DELAY);
             }
         }
+    }
+
+    private boolean isUnfinished(long buildId) {
+        return leadership.isCurrent() && leadership.getCatalog().isOwnerActive(buildId);
     }
 
     private void runBuild(Build build) {
@@ -71,7 +91,7 @@ public final class BuildQueue {
             AtomicBoolean isRunning = new AtomicBoolean(true);
             progress.startReporting(isRunning::get);
             try {
-                retryUntilFinal(build.id(), new BuildRun(services, leadership, workspace, job, progress), progress);
+                retryBuild(build.id(), new BuildRun(services, leadership, workspace, job, progress), progress);
             } finally {
                 isRunning.set(false);
             }
@@ -80,44 +100,72 @@ public final class BuildQueue {
     }
 
     private void startBuild(Build build) {
-        Build.Specification specification = build.specification();
         Catalog catalog =
                 node.catalogClient().awaitRevision(leadership.getCatalog().revision());
-        int dimension = catalog.requireDataset(specification.dataset()).dimension();
+        Optional<String> shortage = findDiskShortage(catalog, build);
+        if (shortage.isPresent()) {
+            if (!shortage.get().equals(build.progress().waitingReason())) {
+                leadership.commitCommand(new BuildCommands.ReportProgress(
+                        build.id(), new Build.Progress(0, "queued", shortage.get(), Map.of())));
+            }
+            throw new ApiException(ErrorCode.UNAVAILABLE, shortage.get());
+        }
+        Build.Specification specification = build.specification();
+        long limit = BuildSizing.chooseSubtreeRowLimit(
+                node.settings(),
+                specification.rowCount(),
+                catalog.requireDataset(specification.dataset()).dimension(),
+                node.peers().listAvailableWorkers().size());
+        leadership.commitCommand(new BuildCommands.StartBuild(build.id(), Math.max(limit, specification.leafSize())));
+    }
+
+    /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */
+    private Optional<String> findDiskShortage(Catalog catalog, Build build) {
+        Build.Specification specification = build.specification();
+        long requiredBytes = BuildSizing.estimateDiskBytes(
+                specification.rowCount(),
+                catalog.requireDataset(specification.dataset()).dimension(),
+                services.replicator.getPlacement(catalog).getReplicaCount());
         List<String> workers = node.peers().listAvailableWorkers();
-        int replicaCount = services.replicator.getPlacement(catalog).getReplicaCount();
-        long requiredBytes = BuildSizing.estimateDiskBytes(specification.rowCount(), dimension, replicaCount);
         double usableBytes = workers.stream()
                 .flatMap(worker -> leadership.findHeartbeat(worker).stream())
                 .mapToDouble(Heartbeat::usableDiskBytes)
                 .sum();
-        if (usableBytes < requiredBytes) {
-            String reason = "the build needs " + requiredBytes + " bytes of disk space, and the " + workers.size()
-                    + " reachable workers report " + (long) usableBytes
-                    + "; add workers, or lower the retained version count";
-            if (!reason.equals(build.progress().waitingReason())) {
-                leadership.commitCommand(new BuildCommands.ReportProgress(
-                        build.id(), new Build.Progress(0, "queued", reason, Map.of())));
-            }
-            throw new ApiException(ErrorCode.UNAVAILABLE, reason);
-        }
-        long limit =
-                BuildSizing.chooseSubtreeRowLimit(node.settings(), specification.rowCount(), dimension, workers.size());
-        leadership.commitCommand(new BuildCommands.StartBuild(build.id(), Math.max(limit, specification.leafSize())));
+        return usableBytes >= requiredBytes
+                ? Optional.empty()
+                : Optional.of("the build needs " + requiredBytes + " bytes of disk space, and the " + workers.size()
+                        + " reachable workers report " + (long) usableBytes
+                        + "; add workers, or lower the retained version count");
     }
 
-    private void retryUntilFinal(long buildId, BuildRun run, ProgressReporter progress) {
+    private boolean canAnotherBuildRun(long buildId) {
+        Catalog catalog = leadership.getCatalog();
+        return catalog.listEligibleBuilds().stream()
+                .anyMatch(other -> other.id() != buildId
+                        && (other.state() == BuildState.RUNNING
+                                || findDiskShortage(catalog, other).isEmpty()));
+    }
+
+    /** Returns once the build is final, the leadership has ended, or the build yields to another one. */
+    private void retryBuild(long buildId, BuildRun run, ProgressReporter progress) {
         int defectCount = 0;
-        while (leadership.isCurrent() && leadership.getCatalog().isOwnerActive(buildId)) {
+        double stalledFraction = -1;
+        long stallNanoTime = 0;
+        while (isUnfinished(buildId)) {
             try {
                 run.advanceToCommit();
             } catch (RuntimeException cause) {
                 ApiException error = Tasks.toApiException(cause);
-                if (!leadership.isCurrent() || !leadership.getCatalog().isOwnerActive(buildId)) {
+                if (!isUnfinished(buildId)) {
                     return;
                 }
                 LOG.info("Build {} is waiting: {}", buildId, error.getMessage());
                 progress.setWaitingReason(error.getMessage());
+                double fraction = progress.getProgress().fraction();
+                if (fraction > stalledFraction) {
+                    stalledFraction = fraction;
+                    stallNanoTime = node.scheduler().getNanoTime();
+                }
                 Optional<String> failure = error.getCode() == ErrorCode.INTERNAL && ++defectCount >= MAX_DEFECT_COUNT
                         ? Optional.of("internal error: " + error.getMessage())
                         : findLostInput(buildId).map(name -> "every replica of input file " + name + " is lost");
@@ -125,6 +173,9 @@ public final class BuildQueue {
                         && leadership.getCatalog().requireBuild(buildId).version() == null) {
                     leadership.commitCommand(new BuildCommands.FinishBuild(
                             buildId, BuildState.FAILED, Build.Outcome.createUncommitted(failure.get())));
+                } else if (node.tasks().hasElapsed(stallNanoTime, YIELD_DELAY) && canAnotherBuildRun(buildId)) {
+                    progress.commitProgress();
+                    return;
                 } else {
                     node.tasks().sleep(RETRY_DELAY);
                 }

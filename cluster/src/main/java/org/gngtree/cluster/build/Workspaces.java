@@ -73,7 +73,12 @@ final class Workspaces {
         if (entry.isRepair) {
             return node.tasks().hasElapsed(entry.lastUseNanoTime, REPAIR_IDLE_TIMEOUT);
         }
+        // A build that has yielded to another one must free its memory and scratch files.
         return !node.getCatalog().isOwnerActive(buildId)
+                || node.getCatalog()
+                        .findProgressingBuild()
+                        .filter(build -> build.id() != buildId)
+                        .isPresent()
                 || node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
     }
 

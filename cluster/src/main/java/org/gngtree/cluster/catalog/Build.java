@@ -26,6 +26,10 @@ public record Build(
         @Nullable Version version,
         @Nullable Outcome outcome) {
 
+    boolean isProgressing() {
+        return state == BuildState.RUNNING && progress.waitingReason() == null;
+    }
+
     Build withStart(long limit) {
         return new Build(id, specification, BuildState.RUNNING, limit, progress, checkpoint, version, outcome);
     }

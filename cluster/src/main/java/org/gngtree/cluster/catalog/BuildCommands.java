@@ -70,8 +70,12 @@ public final class BuildCommands {
             return editor.applyOnce("build/" + dataset + "/" + key, parameters, () -> queueBuild(editor));
         }
 
-        /** Queues the build whatever the key. */
-        long queueBuild(CatalogEditor editor) {
+        /** Queues the build under {@code key} itself, which no key of a client can equal. */
+        long applyWithInternalKey(CatalogEditor editor) {
+            return editor.applyOnce(key, "a build", () -> queueBuild(editor));
+        }
+
+        private long queueBuild(CatalogEditor editor) {
             DatasetInput input = editor.getBase().requireDataset(dataset).input();
             Build.Specification specification = new Build.Specification(
                     dataset,

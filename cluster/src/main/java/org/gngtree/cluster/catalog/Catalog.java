@@ -1,9 +1,14 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.BuildState;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -82,18 +87,29 @@ public record Catalog(
         return requireFound(isComplete ? chunks : null, "the input of build " + buildId);
     }
 
-    /** Returns the oldest build that is not final, which is the one that runs. */
-    public Optional<Build> findActiveBuild() {
-        return builds.values().stream()
-                .filter(build -> !build.state().isFinal())
-                .findFirst();
+    /** Returns the oldest unfinished build of each dataset: the progressing one, other running ones, then queued ones. */
+    public List<Build> listEligibleBuilds() {
+        Set<String> datasetNames = new HashSet<>();
+        List<Build> eligible = new ArrayList<>();
+        for (Build build : builds.values()) {
+            if (!build.state().isFinal()
+                    && datasetNames.add(build.specification().dataset())) {
+                eligible.add(build);
+            }
+        }
+        eligible.sort(Comparator.comparing((Build build) -> !build.isProgressing())
+                .thenComparing(build -> build.state() != BuildState.RUNNING));
+        return eligible;
     }
 
-    /** Returns whether a build is running and not waiting, in which case maintenance yields to it. */
-    public boolean hasProgressingBuild() {
-        return findActiveBuild()
-                .filter(build -> build.progress().waitingReason() == null)
-                .isPresent();
+    /** Returns the build that runs, or else one that waits. */
+    public Optional<Build> findActiveBuild() {
+        return listEligibleBuilds().stream().findFirst();
+    }
+
+    /** Returns the one build that is running and not waiting. Maintenance yields to it. */
+    public Optional<Build> findProgressingBuild() {
+        return findActiveBuild().filter(Build::isProgressing);
     }
 
     /** Returns whether the import or build {@code ownerId} may still add files. An id from the future may. */
@@ -126,6 +142,15 @@ public record Catalog(
         return value;
     }
 
-    /** The parameters of a request with an idempotency key, and the id or version number that it created. */
-    public record IdempotentResult(String parameters, long value) {}
+    /**
+     * The parameters of a request with an idempotency key, and the id or version number that it created.
+     *
+     * @param isOwnerId whether {@code value} is the id of an import or a build
+     * @param age the number of {@link AgeHistory} commands since the key was last used
+     */
+    public record IdempotentResult(String parameters, long value, boolean isOwnerId, int age) {
+        IdempotentResult withAge(int newAge) {
+            return new IdempotentResult(parameters, value, isOwnerId, newAge);
+        }
+    }
 }

@@ -67,13 +67,23 @@ public final class CatalogEditor {
     long applyOnce(String key, String parameters, LongSupplier action) {
         Catalog.IdempotentResult result = idempotentResults.get(key);
         if (result == null) {
-            result = new Catalog.IdempotentResult(parameters, action.getAsLong());
-            idempotentResults = idempotentResults.plus(key, result);
+            long nextId = getNextId();
+            long value = action.getAsLong();
+            result = new Catalog.IdempotentResult(parameters, value, getNextId() > nextId, 0);
         } else if (!result.parameters().equals(parameters)) {
             throw new ApiException(
                     ErrorCode.CONFLICT, "the idempotency key was already used for " + result.parameters());
         }
+        putIdempotentResult(key, result.withAge(0));
         return result.value();
+    }
+
+    void putIdempotentResult(String key, Catalog.IdempotentResult result) {
+        idempotentResults = idempotentResults.plus(key, result);
+    }
+
+    void removeIdempotentResult(String key) {
+        idempotentResults = idempotentResults.minus(key);
     }
 
     void putMember(Member member) {
@@ -93,8 +103,16 @@ public final class CatalogEditor {
         imports = imports.plus(changedImport.id(), changedImport);
     }
 
+    void removeImport(long id) {
+        imports = imports.minus(id);
+    }
+
     void putBuild(Build build) {
         builds = builds.plus(build.id(), build);
+    }
+
+    void removeBuild(long id) {
+        builds = builds.minus(id);
     }
 
     /** Stores {@code dataset}, and removes the files that only its retired versions needed. */

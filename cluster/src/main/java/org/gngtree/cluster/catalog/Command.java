@@ -30,11 +30,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(BuildCommands.ReportProgress.class),
     @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
-    @JsonSubTypes.Type(BuildCommands.FinishBuild.class)
+    @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
+    @JsonSubTypes.Type(AgeHistory.class)
 })
 public interface Command {
     /**
-     * Applies the change. Applying a command twice has the effect of applying it once.
+     * Applies the change. Applying a command that a client may retry twice has the effect of applying it once.
      *
      * @return the id or version number that the command created, or 0
      * @throws ApiException to reject the command

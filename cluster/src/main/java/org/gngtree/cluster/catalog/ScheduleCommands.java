@@ -67,8 +67,11 @@ public final class ScheduleCommands {
                 boolean followsFailure =
                         run != null && catalog.requireBuild(run.buildId()).state() == BuildState.FAILED;
                 long buildId = BuildCommands.SubmitBuild.fromRequest(
-                                "", dataset, schedule.definition().build(), submitEpochMillis)
-                        .queueBuild(editor);
+                                "run/" + catalog.revision(),
+                                dataset,
+                                schedule.definition().build(),
+                                submitEpochMillis)
+                        .applyWithInternalKey(editor);
                 run = new Schedule.Run(buildId, dueEpochMillis, followsFailure);
             }
             editor.putDataset(

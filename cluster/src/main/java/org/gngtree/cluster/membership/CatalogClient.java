@@ -46,6 +46,7 @@ public final class CatalogClient {
     private final AtomicReference<@Nullable Heartbeat> unsentHeartbeat = new AtomicReference<>();
     private volatile Catalog catalog = Catalog.EMPTY;
     private volatile boolean isSynchronized;
+    private volatile long lastSyncNanoTime;
     private volatile Set<String> silentNodes = Set.of();
     private volatile Set<String> slowNodes = Set.of();
     private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
@@ -67,6 +68,12 @@ public final class CatalogClient {
     /** Returns whether the replica has been current at some time since this node started. */
     public boolean isSynchronized() {
         return isSynchronized;
+    }
+
+    /** Returns whether a leader has recently answered this node. */
+    public boolean hasLeaderContact() {
+        return isSynchronized
+                && !tasks.hasElapsed(lastSyncNanoTime, getHeartbeatInterval().plus(LEADER_SEARCH_TIMEOUT));
     }
 
     /** Returns whether the leader last reported that it has no recent heartbeat from {@code node}. */
@@ -190,6 +197,7 @@ public final class CatalogClient {
             catalog = reply.update().applyTo(catalog, requested);
             silentNodes = reply.silentNodes();
             slowNodes = reply.slowNodes();
+            lastSyncNanoTime = scheduler.getNanoTime();
             isSynchronized = isSynchronized || linearizable;
             return catalog;
         }

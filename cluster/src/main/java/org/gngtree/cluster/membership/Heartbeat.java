@@ -10,8 +10,14 @@ import java.util.Set;
  *
  * @param reconciledRevision the catalog revision against which the node last compared its files
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
+ * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
  */
-public record Heartbeat(String node, long usableDiskBytes, long reconciledRevision, Set<String> missingBlobs) {
+public record Heartbeat(
+        String node,
+        long usableDiskBytes,
+        long reconciledRevision,
+        Set<String> missingBlobs,
+        Set<String> unlistedBlobs) {
     public static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
 
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */

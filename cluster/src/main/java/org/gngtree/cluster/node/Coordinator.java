@@ -8,6 +8,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.BuildQueue;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ShardRebuilder;
+import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.ingest.ImportExpiry;
 import org.gngtree.cluster.membership.Heartbeat;
@@ -127,6 +128,14 @@ final class Coordinator {
                 isCurrent,
                 Duration.ofSeconds(1),
                 new ScheduleRunner(node.scheduler(), leadership)::advanceSchedules);
+        node.scheduler().startThread(() -> {
+            tasks.sleep(AgeHistory.INTERVAL);
+            tasks.repeatWhile(
+                    "Aging the history",
+                    isCurrent,
+                    AgeHistory.INTERVAL,
+                    () -> leadership.commitCommand(new AgeHistory()));
+        });
         node.scheduler().startThread(new BuildQueue(buildServices, leadership)::runBuilds);
     }
 }

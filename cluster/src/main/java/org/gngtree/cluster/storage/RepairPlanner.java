@@ -3,6 +3,7 @@ package org.gngtree.cluster.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -13,7 +14,8 @@ import org.gngtree.cluster.membership.Leadership;
  * Keeps every blob at its replica count, on the leader. It only edits replica lists; the workers fetch and delete.
  *
  * <p>A worker is added when the viable replicas are too few. A worker is dropped only once enough others have
- * confirmed that they hold the file, so a repair never lowers the number of copies.
+ * confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
+ * the copies on workers that were dropped or removed earlier become replicas again.
  */
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
@@ -32,7 +34,7 @@ public final class RepairPlanner {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
-        boolean yieldsToBuild = catalog.hasProgressingBuild();
+        boolean yieldsToBuild = catalog.findProgressingBuild().isPresent();
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
         for (Blob blob : catalog.blobs().values()) {
             List<String> replicas = planReplicas(health, placement, blob, yieldsToBuild);
@@ -54,6 +56,10 @@ public final class RepairPlanner {
         confirmed.removeIf(worker -> !health.acceptsData(worker));
         if (placement.isSufficient(confirmed)) {
             return dropSurplusReplicas(placement, confirmed);
+        }
+        List<String> adopted = health.isReadable(blob) ? List.of() : health.listUnlistedHolders(blob);
+        if (!adopted.isEmpty()) {
+            return Stream.concat(blob.replicas().stream(), adopted.stream()).toList();
         }
         boolean isRebuildable = BlobNames.isShard(blob.name()) || BlobNames.isManifest(blob.name());
         if ((yieldsToBuild && confirmedCount > 1) || (!isRebuildable && confirmedCount == 0)) {

@@ -20,17 +20,24 @@ public final class ReplicaHealth {
 
     private final Catalog catalog;
     private final Map<String, MemberState> states = new HashMap<>();
+    private final Map<String, List<String>> unlistedHolders = new HashMap<>();
 
     public ReplicaHealth(Leadership leadership) {
         catalog = leadership.getCatalog();
-        catalog.members()
-                .forEach((name, member) -> states.put(
-                        name,
-                        new MemberState(
-                                leadership.findHeartbeat(name).orElse(null),
-                                member.acceptsData(),
-                                leadership.isSilent(name),
-                                leadership.isRepairDue(name))));
+        catalog.members().forEach((name, member) -> {
+            Heartbeat heartbeat = leadership.findHeartbeat(name).orElse(null);
+            states.put(
+                    name,
+                    new MemberState(
+                            heartbeat, member.acceptsData(), leadership.isSilent(name), leadership.isRepairDue(name)));
+            if (heartbeat != null) {
+                heartbeat
+                        .unlistedBlobs()
+                        .forEach(blobName -> unlistedHolders
+                                .computeIfAbsent(blobName, _ -> new ArrayList<>())
+                                .add(name));
+            }
+        });
     }
 
     public Catalog getCatalog() {
@@ -76,6 +83,13 @@ public final class ReplicaHealth {
         return blob.replicas().stream()
                 .filter(worker -> hasSpaceFor(worker, blob))
                 .findFirst();
+    }
+
+    /** Returns the live workers that hold a copy of {@code blob} without being among its replicas. */
+    List<String> listUnlistedHolders(Blob blob) {
+        return unlistedHolders.getOrDefault(blob.name(), List.of()).stream()
+                .filter(worker -> !blob.replicas().contains(worker))
+                .toList();
     }
 
     /** Returns whether the listed replica of {@code blob} on {@code worker} exists or can be expected to. */

@@ -47,7 +47,7 @@ public final class ReplicaReconciler {
         this.store = store;
         this.transfer = transfer;
         this.manifests = manifests;
-        this.report = new Heartbeat(node.getName(), 0, -1, Set.of());
+        this.report = new Heartbeat(node.getName(), 0, -1, Set.of(), Set.of());
     }
 
     public void start() {
@@ -69,10 +69,14 @@ public final class ReplicaReconciler {
         Catalog catalog = node.getCatalog();
         long changeCount = store.getChangeCount();
         Set<String> missingBlobs = report.missingBlobs();
+        Set<String> unlistedBlobs = report.unlistedBlobs();
         if (catalog.revision() != report.reconciledRevision()
                 || changeCount != reconciledChangeCount
                 || !unreferencedNanoTimes.isEmpty()) {
             deleteUnreferencedFiles(catalog);
+            unlistedBlobs = store.listIntactNames().stream()
+                    .filter(name -> isUnlistedCopy(catalog, name))
+                    .collect(Collectors.toCollection(TreeSet::new));
             missingBlobs = listAssignedBlobs(catalog).stream()
                     .filter(blob -> !store.hasBlob(blob))
                     .map(Blob::name)
@@ -80,7 +84,7 @@ public final class ReplicaReconciler {
             manifests.evictManifests(catalog);
             node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
         }
-        report = new Heartbeat(node.getName(), store.getUsableBytes(), catalog.revision(), missingBlobs);
+        report = new Heartbeat(node.getName(), store.getUsableBytes(), catalog.revision(), missingBlobs, unlistedBlobs);
         reconciledChangeCount = changeCount;
     }
 
@@ -89,8 +93,11 @@ public final class ReplicaReconciler {
         Map<String, Long> nanoTimes = new HashMap<>();
         for (String name : store.listBlobFiles()) {
             if (!isReferenced(catalog, name)) {
-                long nanoTime =
-                        previousNanoTimes.getOrDefault(name, node.scheduler().getNanoTime());
+                long nanoTime = node.scheduler().getNanoTime();
+                // The copy may be the last one, so its delay passes only while the leader can adopt it.
+                if (node.catalogClient().hasLeaderContact() || !isUnlistedCopy(catalog, name)) {
+                    nanoTime = previousNanoTimes.getOrDefault(name, nanoTime);
+                }
                 if (wasNeverPublished(catalog, name) || node.tasks().hasElapsed(nanoTime, DELETION_DELAY)) {
                     store.deleteBlob(name);
                 } else {
@@ -109,6 +116,14 @@ public final class ReplicaReconciler {
                         && (BlobNames.isManifest(name)
                                 || blob.replicas().isEmpty()
                                 || blob.replicas().contains(node.getName())));
+    }
+
+    private boolean isUnlistedCopy(Catalog catalog, String name) {
+        Blob blob = catalog.blobs().get(name);
+        return blob != null
+                && !BlobNames.isManifest(name)
+                && !blob.replicas().contains(node.getName())
+                && store.hasBlob(blob);
     }
 
     private static boolean wasNeverPublished(Catalog catalog, String name) {
@@ -147,7 +162,7 @@ public final class ReplicaReconciler {
 
     private void scrubBlobs() {
         for (Blob blob : listAssignedBlobs(node.getCatalog())) {
-            while (node.getCatalog().hasProgressingBuild()) {
+            while (node.getCatalog().findProgressingBuild().isPresent()) {
                 node.tasks().sleep(INTERVAL);
             }
             if (store.hasBlob(blob)) {

@@ -1,0 +1,72 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.simulation.check.DatasetHistory;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.workload.Importer;
+import org.junit.jupiter.api.Test;
+
+/** A build that waits must not block the builds of other datasets, and must commit once its resource returns. */
+class BuildQueueTest {
+    private static final long RESERVED_DISK_BYTES = 64 << 20;
+
+    private final ScriptedCluster scripted = new ScriptedCluster();
+    private final DatasetHistory otherDataset = new DatasetHistory(scripted.cluster.getTrace(), "other", 2);
+
+    @Test
+    void smallBuildOvertakesOneThatDoesNotFitTheDisks() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(20_000, false);
+            new Importer(scripted.cluster, otherDataset).uploadFiles(100, false);
+            List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
+            workers.forEach(worker -> worker.getMachine().getDisk().fillSpace(RESERVED_DISK_BYTES + 200_000));
+            scripted.client.sleep(Duration.ofSeconds(5));
+
+            checkOvertaking(
+                    BuildState.QUEUED,
+                    () -> workers.forEach(
+                            worker -> worker.getMachine().getDisk().freeSpace()));
+        });
+    }
+
+    @Test
+    void buildOvertakesARunningOneWhoseInputIsUnreachable() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(1000, false);
+            List<SimulatedNode> holders = scripted.listHolders(scripted.findFirstChunk());
+            holders.forEach(holder -> holder.getMachine().killProcess());
+            scripted.cluster.addWorker(holders.getFirst().getDescriptor().zone());
+            scripted.client.sleep(Duration.ofSeconds(15));
+            new Importer(scripted.cluster, otherDataset).uploadFiles(100, false);
+
+            checkOvertaking(BuildState.RUNNING, () -> holders.forEach(scripted.cluster::startNode));
+        });
+    }
+
+    private void checkOvertaking(BuildState waitingState, Runnable recovery) {
+        long firstId = scripted.builds.submitBuild(scripted.dataset);
+        long secondId = scripted.builds.submitBuild(scripted.dataset);
+
+        assertThat(awaitBuild(scripted.builds.submitBuild(otherDataset)).version())
+                .isEqualTo(1);
+        scripted.client.sleep(Duration.ofSeconds(30));
+        BuildStatus waiting = scripted.builds.getStatus(firstId);
+        assertThat(waiting.state()).isEqualTo(waitingState);
+        assertThat(waiting.waitingReason()).isNotNull();
+        assertThat(scripted.builds.getStatus(secondId).state()).isEqualTo(BuildState.QUEUED);
+        recovery.run();
+
+        assertThat(awaitBuild(firstId).version()).isEqualTo(1);
+        assertThat(awaitBuild(secondId).version()).isEqualTo(2);
+    }
+
+    private BuildStatus awaitBuild(long buildId) {
+        scripted.convergence.runInTime("builds-finish", () -> scripted.builds.awaitBuild(buildId));
+        return scripted.builds.getStatus(buildId);
+    }
+}
