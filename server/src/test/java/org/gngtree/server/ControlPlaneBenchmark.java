@@ -14,8 +14,9 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
-import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.storage.Placement;
 
@@ -85,12 +86,12 @@ final class ControlPlaneBenchmark {
 
     private void importChunks(Placement placement, int chunkCount) {
         long importId = client.submitCommand(
-                new DatasetCommands.BeginImport("key", "", DATASET, 64, 125_000, Import.SourceFiles.NONE));
+                new ImportCommands.BeginImport("key", "", DATASET, 64, 125_000, Import.SourceFiles.NONE));
         for (int start = 0; start < chunkCount; start += CHUNKS_PER_COMMAND) {
-            client.submitCommand(new DatasetCommands.AddChunks(
+            client.submitCommand(new ImportCommands.AddChunks(
                     importId,
                     IntStream.range(start, Math.min(chunkCount, start + CHUNKS_PER_COMMAND))
-                            .mapToObj(index -> new DatasetCommands.StoredChunk(
+                            .mapToObj(index -> new StoredChunk(
                                     index,
                                     125_000,
                                     createBlob(
@@ -100,7 +101,7 @@ final class ControlPlaneBenchmark {
                             .toList()));
             workers.tasks.sleep(Duration.ofMillis(250));
         }
-        client.submitCommand(new DatasetCommands.CommitImport(importId, chunkCount));
+        client.submitCommand(new ImportCommands.CommitImport(importId, chunkCount));
     }
 
     private void reportProgress(long buildId) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -65,6 +66,17 @@ public record Catalog(
 
     public Import requireImport(long id) {
         return requireFound(imports.get(id), "import " + id);
+    }
+
+    /** Returns import {@code id}, or throws if it is committed or aborted. */
+    public Import requireOpenImport(long id) {
+        Import found = requireImport(id);
+        if (found.state() != Import.State.OPEN) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "import " + id + " is already " + found.state().name().toLowerCase(Locale.ROOT));
+        }
+        return found;
     }
 
     public Build requireBuild(long id) {

@@ -13,9 +13,12 @@ import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
-import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.label.LabelList;
 import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.NodeContext;
@@ -49,21 +52,22 @@ public final class FileLoader {
     private final LabelStore labelStore;
     private final Semaphore memoryPermits;
 
-    public FileLoader(NodeContext node, AllowedSources allowedSources, ChunkWriter chunkWriter, LabelStore labelStore) {
+    FileLoader(NodeContext node, AllowedSources allowedSources, ChunkWriter chunkWriter, LabelStore labelStore) {
         this.node = node;
         this.allowedSources = allowedSources;
         this.chunkWriter = chunkWriter;
         this.labelStore = labelStore;
         this.memoryPermits = new Semaphore(node.getTaskSlotCount(), true);
-    }
 
-    public void registerHandlers() {
         node.rpc().registerHandler(LOAD, task -> Tasks.runWithPermit(memoryPermits, () -> runTask(task)));
     }
 
-    /** Has the workers store the chunks that {@code openImport} lacks. Runs on the node that receives the request. */
-    static void dispatchTasks(NodeContext node, long revision, Import openImport, LoadRequest request) {
-        List<Task> tasks = createTasks(revision, openImport, request);
+    /** Has the workers store the chunks that the import lacks. Runs on the node that receives the request. */
+    public void loadFiles(long importId, LoadRequest request) {
+        Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireImport(importId));
+        Import openImport = catalog.requireOpenImport(importId);
+        checkFiles(openImport, request);
+        List<Task> tasks = createTasks(catalog.revision(), openImport, request);
         new TaskDispatcher<Boolean>(
                         node,
                         /* allowsStealing= */ true,
@@ -71,7 +75,27 @@ public final class FileLoader {
                         (_, _) -> {})
                 .runTasks(
                         IntStream.range(0, tasks.size()).boxed().toList(),
-                        () -> DatasetCommands.requireOpenImport(node.getCatalog(), openImport.id()));
+                        () -> node.getCatalog().requireOpenImport(openImport.id()));
+    }
+
+    private static void checkFiles(Import openImport, LoadRequest request) {
+        Arguments.checkRange(
+                "the file count",
+                Arguments.checkPresent("files", request.files()).size(),
+                1,
+                ImportRequest.MAX_FILE_COUNT);
+        long chunkCount = 0;
+        for (LoadRequest.SourceFile file : request.files()) {
+            ImportLimits.checkFileName(
+                    Arguments.checkPresent("each of files", file).name());
+            Arguments.checkPresent("location", file.location());
+            Arguments.checkRange(
+                    "row_count",
+                    file.rowCount(),
+                    0,
+                    (ImportLimits.MAX_CHUNK_COUNT - chunkCount) * openImport.maxChunkRowCount());
+            chunkCount += Math.ceilDiv(file.rowCount(), openImport.maxChunkRowCount());
+        }
     }
 
     private static List<Task> createTasks(long revision, Import openImport, LoadRequest request) {
@@ -116,8 +140,9 @@ public final class FileLoader {
     }
 
     private boolean runTask(Task task) {
-        int dimension = DatasetCommands.requireOpenImport(
-                        node.catalogClient().awaitRevision(task.revision()), task.importId())
+        int dimension = node.catalogClient()
+                .awaitRevision(task.revision())
+                .requireOpenImport(task.importId())
                 .dimension();
         // Reads from S3 mostly wait, and must not occupy the threads that builds compute on.
         Scheduler.WorkClass workClass = InputLocations.isS3Location(task.file().location())
@@ -125,7 +150,7 @@ public final class FileLoader {
                 : Scheduler.WorkClass.BACKGROUND;
         try (VectorFile.RowCursor cursor = node.scheduler().runWork(workClass, () -> openFile(task, dimension))) {
             for (int index : task.chunkIndexes()) {
-                Import openImport = DatasetCommands.requireOpenImport(node.getCatalog(), task.importId());
+                Import openImport = node.getCatalog().requireOpenImport(task.importId());
                 if (!openImport.chunks().containsKey(index)) {
                     FileChunks.Chunk chunk = node.scheduler()
                             .runWork(
@@ -155,7 +180,7 @@ public final class FileLoader {
     }
 
     private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
-        List<DatasetCommands.StoredChunk> stored = new ArrayList<>();
+        List<StoredChunk> stored = new ArrayList<>();
         if (!chunk.labels().isEmpty()) {
             LabelList labels = node.scheduler()
                     .runWork(Scheduler.WorkClass.BACKGROUND, () -> LabelList.encodeLabels(index, chunk.labels()));
@@ -166,7 +191,7 @@ public final class FileLoader {
         stored.add(chunkWriter
                 .storeChunk(target, chunk::values)
                 .withFileName(task.file().name()));
-        node.catalogClient().submitCommand(new DatasetCommands.AddChunks(task.importId(), stored));
+        node.catalogClient().submitCommand(new ImportCommands.AddChunks(task.importId(), stored));
     }
 
     private ApiException translateFailure(IOException error) {

@@ -3,8 +3,8 @@ package org.gngtree.cluster.ingest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 
@@ -33,7 +33,7 @@ public final class ImportExpiry {
                 activity =
                         new Activity(candidate.chunks().size(), node.scheduler().getNanoTime());
             } else if (node.tasks().hasElapsed(activity.nanoTime(), IDLE_TIMEOUT)) {
-                leadership.commitCommand(new DatasetCommands.AbortImport(candidate.id()));
+                leadership.commitCommand(new ImportCommands.AbortImport(candidate.id()));
             }
             current.put(candidate.id(), activity);
         }

@@ -5,7 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
-import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -15,12 +16,12 @@ import org.gngtree.cluster.storage.TemporaryFile;
 
 /** The worker's side of labels: stores and replicates new label files, and reads labels from the local ones. */
 public final class LabelStore {
-    public static final RpcMethod<UploadRequest, DatasetCommands.StoredChunk> UPLOAD = RpcMethod.define(
+    public static final RpcMethod<UploadRequest, StoredChunk> UPLOAD = RpcMethod.define(
             "labels.upload",
             RpcMethod.Purpose.REPLICATION,
             RpcMethod.LONG_TIMEOUT,
             UploadRequest.class,
-            DatasetCommands.StoredChunk.class);
+            StoredChunk.class);
     static final RpcMethod<ReadRequest, ReadReply> READ = RpcMethod.define(
             "labels.read", RpcMethod.Purpose.QUERY, Duration.ofSeconds(30), ReadRequest.class, ReadReply.class);
 
@@ -39,9 +40,9 @@ public final class LabelStore {
         node.rpc().registerHandler(READ, this::readLabels);
     }
 
-    /** Stores labels on this worker and its peers. {@link DatasetCommands.AddChunks} records the result. */
-    public DatasetCommands.StoredChunk storeLabels(UploadRequest request) {
-        DatasetCommands.requireOpenImport(node.catalogClient().awaitRevision(request.revision()), request.importId());
+    /** Stores labels on this worker and its peers. {@link ImportCommands.AddChunks} records the result. */
+    public StoredChunk storeLabels(UploadRequest request) {
+        node.catalogClient().awaitRevision(request.revision()).requireOpenImport(request.importId());
         LabelList labels = request.labels();
         Blob blob;
         try (TemporaryFile file =
@@ -52,8 +53,7 @@ public final class LabelStore {
                 return name;
             }));
         }
-        return new DatasetCommands.StoredChunk(
-                request.chunkIndex(), labels.countLabels(), replicator.replicateLocalBlob(blob));
+        return new StoredChunk(request.chunkIndex(), labels.countLabels(), replicator.replicateLocalBlob(blob));
     }
 
     private ReadReply readLabels(ReadRequest request) {

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -117,6 +118,14 @@ public final class CatalogClient {
         } catch (ApiException error) {
             return lookup.apply(readLatest());
         }
+    }
+
+    /** Returns the replica if {@code check} does not throw for it, and otherwise the latest catalog, checked likewise. */
+    public Catalog requireCatalog(Consumer<Catalog> check) {
+        return lookUp(candidate -> {
+            check.accept(candidate);
+            return candidate;
+        });
     }
 
     /** Returns the pause between two heartbeats of a worker. */

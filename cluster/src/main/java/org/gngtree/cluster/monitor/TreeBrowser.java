@@ -57,10 +57,8 @@ public final class TreeBrowser {
     /** Describes the node at {@code path}, or the root if that is null or empty. */
     public TreeNodeStatus describeNode(String dataset, @Nullable Long versionNumber, @Nullable String path) {
         List<Integer> childIndexes = parsePath(path);
-        Catalog catalog = node.catalogClient().lookUp(candidate -> {
-            candidate.requireDataset(dataset).requireVersion(versionNumber);
-            return candidate;
-        });
+        Catalog catalog = node.catalogClient()
+                .requireCatalog(candidate -> candidate.requireDataset(dataset).requireVersion(versionNumber));
         Version version = catalog.requireDataset(dataset).requireVersion(versionNumber);
         Manifest manifest = manifests.getManifest(catalog, version.buildId()).manifest();
         UpperTree tree = manifest.getUpperTree();

@@ -7,8 +7,7 @@ import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
-import org.gngtree.cluster.ingest.ChunkWriter;
-import org.gngtree.cluster.ingest.FileLoader;
+import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
@@ -63,15 +62,15 @@ public final class ClusterNode {
         buildServices =
                 new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
         coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator);
-        ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
-        chunkWriter.registerHandlers();
+
         LabelStore labelStore = new LabelStore(node, store, replicator);
         labelStore.registerHandlers();
-        new FileLoader(node, runtime.importSources(), chunkWriter, labelStore).registerHandlers();
+
         new SearchService(node, store, shards, manifests).registerHandlers();
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(
                 node,
+                IngestServices.create(node, store, replicator, labelStore, runtime.importSources()),
                 new QueryService(node, manifests),
                 new VersionVerifier(node, store, manifests),
                 versionLoader,

@@ -1,9 +1,7 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
-import java.util.regex.Pattern;
 import org.gngtree.api.Answer;
-import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
@@ -11,7 +9,6 @@ import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -30,10 +27,11 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.DatasetCommands;
+import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.ScheduleCommands;
-import org.gngtree.cluster.ingest.ImportService;
+import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.NodeContext;
@@ -49,15 +47,15 @@ import org.gngtree.cluster.verify.VersionVerifier;
 import org.gngtree.core.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
-/** Validates API requests and passes them to the components of this node. */
+/** Maps each API request to a catalog command, a catalog read or a call of one of this node's components. */
 final class NodeApi implements ClusterApi {
-    private static final Pattern DATASET_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
     private static final int MAX_KEY_LENGTH = 256;
     private static final int MAX_RETAINED_VERSION_COUNT = 1000;
 
     private final NodeContext node;
     private final CatalogClient catalogClient;
-    private final ImportService imports;
+    private final IngestServices ingest;
     private final QueryService queries;
     private final VersionVerifier verifier;
     private final VersionLoader versionLoader;
@@ -68,6 +66,7 @@ final class NodeApi implements ClusterApi {
 
     NodeApi(
             NodeContext node,
+            IngestServices ingest,
             QueryService queries,
             VersionVerifier verifier,
             VersionLoader versionLoader,
@@ -80,7 +79,7 @@ final class NodeApi implements ClusterApi {
         this.queryStatistics = queryStatistics;
         this.node = node;
         this.catalogClient = node.catalogClient();
-        this.imports = new ImportService(node);
+        this.ingest = ingest;
         this.queries = queries;
         this.verifier = verifier;
         this.versionLoader = versionLoader;
@@ -89,42 +88,42 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey) {
-        return imports.beginImport(checkName(dataset), request, resolveKey(idempotencyKey));
+        return ingest.imports().beginImport(dataset, request, resolveKey(idempotencyKey));
     }
 
     @Override
     public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
-        imports.uploadChunk(importId, chunkIndex, fileName, rows);
+        ingest.uploads().uploadChunk(importId, chunkIndex, fileName, rows);
     }
 
     @Override
     public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
-        imports.uploadLabels(importId, chunkIndex, labels);
+        ingest.uploads().uploadLabels(importId, chunkIndex, labels);
     }
 
     @Override
     public void loadFiles(long importId, LoadRequest request) {
-        imports.loadFiles(importId, request);
+        ingest.fileLoader().loadFiles(importId, request);
     }
 
     @Override
     public DatasetStatus commitImport(long importId, int chunkCount) {
-        return imports.commitImport(importId, chunkCount);
+        return ingest.imports().commitImport(importId, chunkCount);
     }
 
     @Override
     public void acknowledgeImport(long importId) {
-        catalogClient.submitCommand(new DatasetCommands.AcknowledgeImport(importId));
+        catalogClient.submitCommand(new ImportCommands.AcknowledgeImport(importId));
     }
 
     @Override
     public void abortImport(long importId) {
-        catalogClient.submitCommand(new DatasetCommands.AbortImport(importId));
+        catalogClient.submitCommand(new ImportCommands.AbortImport(importId));
     }
 
     @Override
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey) {
-        return imports.generateDataset(checkName(dataset), request, resolveKey(idempotencyKey));
+        return ingest.generator().generateDataset(dataset, request, resolveKey(idempotencyKey));
     }
 
     @Override
@@ -300,15 +299,6 @@ final class NodeApi implements ClusterApi {
     public void removeNode(String name) {
         catalogClient.readLatest().requireMember(name);
         catalogClient.callLeader(LeaderMethods.REMOVE_NODE, name);
-    }
-
-    private static String checkName(String dataset) {
-        if (!DATASET_NAME.matcher(dataset).matches()) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', and starts with a letter or digit");
-        }
-        return dataset;
     }
 
     /** Returns the client's idempotency key, or a random one that makes this node's own retries safe. */

@@ -53,10 +53,7 @@ public final class BuildProfiler {
 
     /** Returns the profile of a running or recent build. A node that has restarted since contributes nothing. */
     public BuildProfile collectProfile(long buildId) {
-        Catalog catalog = node.catalogClient().lookUp(candidate -> {
-            candidate.requireBuild(buildId);
-            return candidate;
-        });
+        Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireBuild(buildId));
         List<Interval> phases = callNodes(
                         NodeRole.COORDINATOR,
                         name -> toLocalTime(List.of(node.peers().callNode(name, READ_PHASES, buildId))))

@@ -37,7 +37,7 @@ class AgeHistoryTest {
     @Test
     void removesFinishedImportsButNeitherOpenOnesNorRows() {
         long openId = fixture.beginImport();
-        fixture.applyCommand(new DatasetCommands.AbortImport(fixture.beginImport()));
+        fixture.applyCommand(new ImportCommands.AbortImport(fixture.beginImport()));
 
         ageHistory(AgeHistory.MAX_KEY_AGE + 1);
 

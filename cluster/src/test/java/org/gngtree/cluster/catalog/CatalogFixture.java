@@ -28,12 +28,12 @@ final class CatalogFixture {
     }
 
     long beginImport() {
-        return applyCommand(new DatasetCommands.BeginImport(createKey(), "", "d", 4, 100, Import.SourceFiles.NONE));
+        return applyCommand(new ImportCommands.BeginImport(createKey(), "", "d", 4, 100, Import.SourceFiles.NONE));
     }
 
     void addBlob(long importId, int chunkIndex, String blobName, @Nullable String fileName) {
-        applyCommand(new DatasetCommands.AddChunks(
-                importId, List.of(new DatasetCommands.StoredChunk(chunkIndex, 10, createBlob(blobName), fileName))));
+        applyCommand(new ImportCommands.AddChunks(
+                importId, List.of(new StoredChunk(chunkIndex, 10, createBlob(blobName), fileName))));
     }
 
     /** Imports one chunk per element of {@code fileNames}. */
@@ -45,7 +45,7 @@ final class CatalogFixture {
                 addBlob(importId, index, BlobNames.getLabelsName(importId, index, 0), null);
             }
         }
-        applyCommand(new DatasetCommands.CommitImport(importId, fileNames.length));
+        applyCommand(new ImportCommands.CommitImport(importId, fileNames.length));
     }
 
     long submitBuild() {

@@ -41,10 +41,10 @@ class CatalogTest {
 
     @Test
     void refusesToCommitAnImportWithAMissingChunk() {
-        long importId = applyCommand(new DatasetCommands.BeginImport("gap", "", "d", 4, 100, Import.SourceFiles.NONE));
-        applyCommand(new DatasetCommands.AddChunks(importId, List.of(createChunk(importId, 1, 8))));
+        long importId = applyCommand(new ImportCommands.BeginImport("gap", "", "d", 4, 100, Import.SourceFiles.NONE));
+        applyCommand(new ImportCommands.AddChunks(importId, List.of(createChunk(importId, 1, 8))));
 
-        assertThatThrownBy(() -> applyCommand(new DatasetCommands.CommitImport(importId, 1)))
+        assertThatThrownBy(() -> applyCommand(new ImportCommands.CommitImport(importId, 1)))
                 .hasMessageContaining("indexes up to 1");
         assertThat(getCatalog().describeDataset("d").rowCount()).isEqualTo(15);
     }
@@ -166,16 +166,16 @@ class CatalogTest {
     }
 
     private void importChunks(String key, int... rowCounts) {
-        long importId = applyCommand(new DatasetCommands.BeginImport(key, "", "d", 4, 100, Import.SourceFiles.NONE));
+        long importId = applyCommand(new ImportCommands.BeginImport(key, "", "d", 4, 100, Import.SourceFiles.NONE));
         for (int index = rowCounts.length - 1; index >= 0; index--) {
             applyCommand(
-                    new DatasetCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));
+                    new ImportCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));
         }
-        applyCommand(new DatasetCommands.CommitImport(importId, rowCounts.length));
+        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length));
     }
 
-    private static DatasetCommands.StoredChunk createChunk(long importId, int index, int rowCount) {
-        return new DatasetCommands.StoredChunk(index, rowCount, createBlob(BlobNames.getChunkName(importId, index, 0)));
+    private static StoredChunk createChunk(long importId, int index, int rowCount) {
+        return new StoredChunk(index, rowCount, createBlob(BlobNames.getChunkName(importId, index, 0)));
     }
 
     private static Blob createBlob(String name) {

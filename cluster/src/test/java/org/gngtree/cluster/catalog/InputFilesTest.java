@@ -107,11 +107,11 @@ class InputFilesTest {
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "c");
         fixture.addBlob(importId, 1, BlobNames.getChunkName(importId, 1, 0), "c");
 
-        assertThatThrownBy(() -> fixture.applyCommand(new DatasetCommands.CommitImport(importId, 2)))
+        assertThatThrownBy(() -> fixture.applyCommand(new ImportCommands.CommitImport(importId, 2)))
                 .hasMessageContaining("chunk 1 of import 3 has 10 rows and 0 labels");
         assertThatThrownBy(() -> fixture.addBlob(importId, 0, BlobNames.getLabelsName(importId, 0, 1), null))
                 .hasMessageContaining("other labels");
-        fixture.applyCommand(new DatasetCommands.AbortImport(importId));
+        fixture.applyCommand(new ImportCommands.AbortImport(importId));
         assertThat(fixture.getCatalog().blobs()).hasSize(7);
     }
 

@@ -39,7 +39,7 @@ class RepeatedImportTest {
     @Test
     void acknowledgementNeedsCommitAndSurvivesDelayedDuplicates() {
         long importId = storeFile(true);
-        Command acknowledgement = new DatasetCommands.AcknowledgeImport(importId);
+        Command acknowledgement = new ImportCommands.AcknowledgeImport(importId);
         assertThatThrownBy(() -> fixture.applyCommand(acknowledgement)).hasMessageContaining("is not committed");
 
         for (int round = 0; round < 2; round++) {
@@ -55,12 +55,12 @@ class RepeatedImportTest {
     private long storeFile(boolean allowsDuplicates) {
         Import.SourceFiles files = new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", "f1")), allowsDuplicates);
         long importId =
-                fixture.applyCommand(new DatasetCommands.BeginImport(fixture.createKey(), "", "d", 4, 100, files));
+                fixture.applyCommand(new ImportCommands.BeginImport(fixture.createKey(), "", "d", 4, 100, files));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
         return importId;
     }
 
     private void commitImport(long importId) {
-        fixture.applyCommand(new DatasetCommands.CommitImport(importId, 1));
+        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1));
     }
 }

@@ -1,0 +1,147 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that move an import through its life cycle. */
+public final class ImportCommands {
+    private ImportCommands() {}
+
+    private static void checkDimension(Catalog catalog, String name, int dimension) {
+        Dataset dataset = catalog.datasets().get(name);
+        if (dataset != null && dataset.dimension() != dimension) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the rows have dimension " + dimension + ", but dataset '" + name + "' has dimension "
+                            + dataset.dimension());
+        }
+    }
+
+    private static void checkLabels(Import openImport) {
+        if (openImport.labels().isEmpty()) {
+            return;
+        }
+        SortedSet<Integer> indexes = new TreeSet<>(openImport.chunks().keySet());
+        indexes.addAll(openImport.labels().keySet());
+        for (int index : indexes) {
+            int rowCount = countRows(openImport.chunks().get(index));
+            int labelCount = countRows(openImport.labels().get(index));
+            if (rowCount != labelCount) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "chunk " + index + " of import " + openImport.id() + " has " + rowCount + " rows and "
+                                + labelCount + " labels; an import with labels needs one for every row");
+            }
+        }
+    }
+
+    private static int countRows(Import.@Nullable Part part) {
+        return part == null ? 0 : part.rowCount();
+    }
+
+    /** Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. */
+    public record BeginImport(
+            String key,
+            String parameters,
+            String dataset,
+            int dimension,
+            int maxChunkRowCount,
+            Import.SourceFiles files)
+            implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce("import/" + dataset + "/" + key, parameters, () -> {
+                checkDimension(editor.getBase(), dataset, dimension);
+                long id = editor.allocateId();
+                editor.putImport(Import.createOpen(id, dataset, dimension, maxChunkRowCount, files));
+                return id;
+            });
+        }
+    }
+
+    /** Records rows and labels of an open import. */
+    public record AddChunks(long importId, List<StoredChunk> chunks) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Import openImport = editor.getBase().requireOpenImport(importId);
+            for (StoredChunk chunk : chunks) {
+                Import.Part part =
+                        new Import.Part(chunk.index(), chunk.blob().name(), chunk.rowCount(), chunk.fileName());
+                Import.Part previous = openImport.selectParts(part.blobName()).get(part.index());
+                if (previous == null) {
+                    openImport = openImport.withPart(part);
+                    editor.putBlob(chunk.blob());
+                } else if (!previous.equals(part)) {
+                    throw new ApiException(
+                            ErrorCode.CONFLICT,
+                            "chunk " + chunk.index() + " of import " + importId + " is already stored with other "
+                                    + (BlobNames.isLabels(part.blobName()) ? "labels" : "rows or another file name"));
+                }
+            }
+            editor.putImport(openImport);
+            return 0;
+        }
+    }
+
+    /** Appends chunks 0 to {@code chunkCount - 1} to the dataset, which it creates if necessary. */
+    public record CommitImport(long importId, int chunkCount) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Catalog catalog = editor.getBase();
+            if (catalog.requireImport(importId).state().isCommitted()) {
+                return 0;
+            }
+            Import openImport = catalog.requireOpenImport(importId);
+            SortedMap<Integer, Import.Part> chunks = openImport.chunks();
+            if (chunks.size() != chunkCount || (chunkCount > 0 && chunks.lastKey() != chunkCount - 1)) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "chunk_count is " + chunkCount + ", but import " + importId + " has " + chunks.size()
+                                + " chunks" + (chunks.isEmpty() ? "" : " with indexes up to " + chunks.lastKey()));
+            }
+            checkLabels(openImport);
+            String name = openImport.dataset();
+            checkDimension(catalog, name, openImport.dimension());
+            // A cut-off node may still serve a deleted namesake, which min_version must be able to exclude.
+            long lastVersionNumber = catalog.deletedVersionNumbers().getOrDefault(name, 0L);
+            Dataset dataset = catalog.datasets()
+                    .getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), lastVersionNumber));
+            dataset.input().checkDuplicates(openImport);
+            editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
+            editor.putImport(openImport.closeAs(Import.State.COMMITTED));
+            return 0;
+        }
+    }
+
+    /** Records that the client of a committed import has reported the commit to its user. */
+    public record AcknowledgeImport(long importId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Import committedImport = editor.getBase().requireImport(importId);
+            if (!committedImport.state().isCommitted()) {
+                throw new ApiException(ErrorCode.CONFLICT, "import " + importId + " is not committed");
+            }
+            editor.putImport(committedImport.closeAs(Import.State.ACKNOWLEDGED));
+            return 0;
+        }
+    }
+
+    /** Discards an open import. */
+    public record AbortImport(long importId) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            if (editor.getBase().requireImport(importId).state() != Import.State.ABORTED) {
+                Import openImport = editor.getBase().requireOpenImport(importId);
+                openImport.chunks().values().forEach(chunk -> editor.removeBlob(chunk.blobName()));
+                openImport.labels().values().forEach(labels -> editor.removeBlob(labels.blobName()));
+                editor.putImport(openImport.closeAs(Import.State.ABORTED));
+            }
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package org.gngtree.cluster.ingest;
+
+import org.gngtree.cluster.label.LabelStore;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.formats.storage.AllowedSources;
+
+/** The components of a node that import rows. */
+public record IngestServices(
+        ImportService imports, UploadService uploads, FileLoader fileLoader, DatasetGenerator generator) {
+
+    /** Creates the components, which register their handlers. */
+    public static IngestServices create(
+            NodeContext node,
+            BlobStore store,
+            BlobReplicator replicator,
+            LabelStore labelStore,
+            AllowedSources sources) {
+        ImportService imports = new ImportService(node);
+        ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
+        return new IngestServices(
+                imports,
+                new UploadService(node, chunkWriter),
+                new FileLoader(node, sources, chunkWriter, labelStore),
+                new DatasetGenerator(node, imports, chunkWriter, replicator));
+    }
+}
