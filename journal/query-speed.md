@@ -79,7 +79,7 @@ With the JVM limited to one processor, no kernel was deoptimized after the warm-
 first 300 queries. One kernel had missed the compile threshold, so the warm-up is now longer. It also covers the JSON and
 message codecs, but not HTTP, TLS or the transport. Its effect on a cluster was not measured.
 
-## The cluster path
+## The cluster path, first design
 
 One call per worker for a batch, binary messages, a fixed first replica and hedging delays that follow the median call
 landed together, and were not timed separately.
@@ -99,9 +99,99 @@ In the second set-up, which resembles a real worker, large queries raised p99 fi
 priority. The cause was not found. Candidates are collections caused by the large hit arrays, safepoints that wait for a
 low-priority thread, and workers that keep searching after the receiving node has refused the answer.
 
+## The cluster path, second design
+
+With 200M rows on 40 one-core machines, p99 was 369 ms idle and 3,074 ms during a build. Bursts are 7% of the queries, so
+the slowest bursts are the p99.
+
+**Local set-up:** four workers with TLS, each pinned to one core with a 1.3 GB heap, 8M `skewed` rows, the standard load,
+on a shared machine with one shared disk. A window holds 1 to 5 bursts, so their figures are noisy, and the table also gives
+p99 of the ordinary probes. Each row is one run and includes the rows above it. The search code and the build's I/O changed
+in the same hour, so the rows do not isolate single changes.
+
+| p99 in ms: ordinary probes / all queries | Idle | Build | 10 s after the switch |
+|---|---|---|---|
+| Start | 68 / 308 | 378 / 766 | 531 / 496 |
+| No thread hand-offs, batches in slices | 75 / 475 and 52 / 329 | | |
+| Thread priorities, row preloading; also direct I/O in builds, hyperplane routing, a 20 ms pause goal | 52 / 242 | 146 / 292 | 621 / 613 |
+| Readahead off (reverted) | 58 / 315 | 106 / 342 | 1,947 / 1,826 |
+| Own shards prepared before the switch; default pause goal | 52 / 223 | 95 / 275 | 72 / 72 |
+
+### Processor time per request
+
+The receiving thread took about 6 ms per query, the transport about 0.5 ms per message and a search about 3 ms. The profile
+of the first two is flat: Jetty, Netty, TLS, the kernel and this code have 10 to 30% each.
+
+- **Removing the hand-offs gained nothing measurable when idle.** I had expected them to be the cost. The virtual thread
+  carrier fell from 664 ms per 12 s, measured partly during calibration, to 46 ms, but the time moved to the HTTP thread. It stays because
+  queries no longer wait for the single carrier, which builds also use. That effect was not timed alone.
+- **The optimizing compiler took half of the process's time,** at the priority of the queries, minutes after the start. It
+  now runs at nice 8, and bulk transfers at 5. A thread at nice 19 must also get the core to reach a safepoint, which had
+  taken up to 122 ms.
+- **The path was interpreted,** because a node receives about one query per second. Lower thresholds for the first compiler
+  alone gave medians of 31, 30 and 31 ms against 44, 38 and 40, alternating, in new JVMs at 1.25 queries/s per node. They cost
+  2.0 to 3.4 s more compiler time in the first 70 s. Their cost to a build was not measured.
+- Remark pauses of 44 to 70 ms left the list of the longest pauses without class unloading. Young pauses of 40 to 75 ms remain.
+
+### The switch
+
+Once builds bypassed the page cache, a new version started with no cached row and, with memory short, without full codes.
+
+- **Turning readahead off failed.** I expected 8 MB of readahead per cold read to hurt. Without it, p99 after the switch
+  tripled. One burst with 4 row reads per query took a second, which points to the reads of codes, one per leaf.
+- A builder now keeps the full codes of its own shards, and their rows if both versions fit. The other replicas load theirs
+  after the switch. Local rebuilds took 46.2 and 44.0 s before and 44.5 s after. **Both versions' rows fitted here. At 5M rows
+  per 4 GiB worker they do not,** and the rows load during the first seconds of the version.
+
+### Large queries
+
+`benchmarks/run large`, with a burst every 2 s, one run each:
+
+| p99 of ordinary probes, ms | Idle | Unpaged | Paged | Idle again | Seconds per refusal | Seconds per page of 1M hits |
+|---|---|---|---|---|---|---|
+| Before | 54 | 157 | 434 | 57 | 1.9 | 7.9 |
+| Quotas, thread priorities, final merge in the background, row preloading | 78 | 60 | 63 | 55 | 0.9 | 4.4 |
+
+An unpaged query had run as a page, so every worker visited all its matching rows to find the smallest ids of an answer that
+was then refused. With quotas the work is bounded, which made a cancel message unnecessary. Paged queries search as before,
+so their gain comes from the other three changes, which were not timed separately. Before them, the compiler and the bulk
+transfers ran at the queries' priority, and one safepoint waited 122 ms.
+
+### Relays
+
+| Calculated, for a query that concerns every worker | Direct | Relays |
+|---|---|---|
+| Calls of the busiest node, on 400 and 1,000 workers | 400 and 1,000 | 40 and 64 |
+| Calls in total, on 1,000 workers | 1,000 | 1,032 |
+| Connections of a receiving node, on 1,000 workers | 1,000 | about 100 |
+
+At 0.5 ms per message, 400 direct calls would cost the receiving node hundreds of milliseconds (extrapolated). Seeds also use the
+relays, because a direct call would usually need a new connection. On four workers, two alternating windows gave medians of 19
+and 14 ms with relays against 16 and 14. The threshold of 64 workers is an estimate. With 2B rows on 400 machines and relays,
+p99 was 101 ms for single kNN queries and 395 ms for bursts when idle, and 616 and 1,432 ms (all queries) during a build.
+
+Rejected without a trial:
+
+- **Covering the shards with few replicas** saves at most two thirds of the calls, but triples the rows that compete for a
+  worker's page cache and the length of its searches.
+- **Coalescing concurrent queries:** at one query per second and node there is rarely a second one, and the transport already
+  joins queued frames.
+- **One round without a bound** makes every worker find its own k neighbours.
+- **Bounds shared between related probes** by the triangle inequality are at least the distance between the probes, which
+  far exceeds that of a 100th neighbour.
+
+### Bursts and faults
+
+Spreading the seeds over the replicas gave burst medians of 122 and 82 ms against 66 and 122, so no gain, and the other
+replicas have no cached rows. It remains as the plan `all_replicas`. Slices and the hedging budget were not timed alone.
+
+With one of four workers killed, p99 over 30 s was 290 ms. With one paused, it was 56 to 288 ms for the clients of the other
+nodes, and 2,054 ms for the paused node's own clients, which is their failover timeout. No query failed.
+
 ## Untried
 
-- Counting the hits of an unpaged large query before collecting them, and a cancel message to the workers.
-- Spreading a batch's seed searches over the replicas; several seed shards; sharing the bound between workers.
-- Batching concurrent single queries, a fan-out tree, and opening the connections to all workers in advance.
-- Bounds from the splitting hyperplanes, and an upper bound from the codes that would spare reading the first leaf whole.
+- **A tighter first bound.** At 2B rows a query takes 540 reads at the median and 4,587 at p99 for 100 hits, and contacts up
+  to 306 workers, probably because the seed shard holds few of the neighbours. Candidates are several seed shards, a round on
+  the nearest shards, and a predicted bound that is verified afterwards. Bursts would gain most.
+- Labels stored with the shards, which would save their extra round.
+- Hedged calls of a relay over warm connections; they now go directly to the other replica.
