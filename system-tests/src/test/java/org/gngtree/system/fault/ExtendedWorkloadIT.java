@@ -38,9 +38,9 @@ class ExtendedWorkloadIT {
     @Test
     void keepsLabelsRemovalsAndScheduleWhenAllNodesLosePower() throws Exception {
         Scenario.runExtendedScenario("extended_power_loss", scenario -> {
+            awaitRun(scenario, advanceClocksToDueTime(scenario));
             scenario.getObserver().awaitSuccess(OperationType.REMOVE_FILE);
             scenario.losePowerEverywhere("an acknowledged removal");
-            awaitRun(scenario, advanceClocksToDueTime(scenario));
         });
     }
 
