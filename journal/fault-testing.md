@@ -89,6 +89,10 @@ A profile attributes a quarter of that to generating the rows.
 | Where the schedule runs | A second dataset | On the main one, a scheduled build could commit during a rollback, whose reply would no longer name its version. |
 | Reaching a due time | The scenario moves the coordinators' clocks to it | Waiting costs up to 60 s. |
 
+The power-loss scenario once failed with no violation but 0 cases of `EXACT_LABELS`: the workload had removed its only
+labelled file before any build took it. That file is now never removed, and the scenario waits for one more commit after
+the restart. The minimum is unchanged.
+
 ## Not covered
 
 - A missing directory fsync, and torn sectors. The library also skips the real fsync, because only its trace matters.

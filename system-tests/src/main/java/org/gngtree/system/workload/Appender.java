@@ -15,6 +15,7 @@ import org.gngtree.system.history.RowBatch;
  */
 final class Appender {
     private static final int CHUNKS_PER_IMPORT = 3;
+    private static final int FIRST_LABELLED_FILE_ID = 2;
 
     private final RetryingClient client;
     private final Requests requests;
@@ -107,14 +108,15 @@ final class Appender {
         }
     }
 
-    /** Removes any file but the initial one. */
+    /** Removes any file but the initial one and the first labelled one, so that every later version has labels. */
     private void removeFile() throws InterruptedException {
         Operation listing = client.callUntilDecided(requests.listFiles());
         if (!listing.hasSucceeded()) {
             return;
         }
         List<ImportedFile> candidates = listing.parseFiles().stream()
-                .filter(file -> file.id() > 1 && !file.removed() && leadsToNewRowCount(-file.rowCount()))
+                .filter(file ->
+                        file.id() > FIRST_LABELLED_FILE_ID && !file.removed() && leadsToNewRowCount(-file.rowCount()))
                 .toList();
         if (!candidates.isEmpty()) {
             applyChange(requests.removeFile(candidates

@@ -41,6 +41,7 @@ class ExtendedWorkloadIT {
             awaitRun(scenario, advanceClocksToDueTime(scenario));
             scenario.getObserver().awaitSuccess(OperationType.REMOVE_FILE);
             scenario.losePowerEverywhere("an acknowledged removal");
+            scenario.requireQueries(List.of(), scenario::awaitWrites);
         });
     }
 
