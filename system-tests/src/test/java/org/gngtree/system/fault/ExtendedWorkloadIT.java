@@ -15,7 +15,6 @@ class ExtendedWorkloadIT {
     private static final Duration KILL_DELAY = Duration.ofMillis(500);
 
     @Test
-    @FullSuiteOnly
     void runsScheduleOnceWhenLeaderAndWorkerAreKilledAtDueTime() throws Exception {
         Scenario.runExtendedScenario("extended_kill", scenario -> {
             ProcessCluster cluster = scenario.getCluster();
@@ -36,6 +35,7 @@ class ExtendedWorkloadIT {
     }
 
     @Test
+    @FullSuiteOnly
     void keepsLabelsRemovalsAndScheduleWhenAllNodesLosePower() throws Exception {
         Scenario.runExtendedScenario("extended_power_loss", scenario -> {
             awaitRun(scenario, advanceClocksToDueTime(scenario));
