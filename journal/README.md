@@ -16,6 +16,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
+| | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
 | | [transport](transport.md) | Framing and TLS |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
