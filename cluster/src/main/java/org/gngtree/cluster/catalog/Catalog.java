@@ -23,7 +23,7 @@ import org.pcollections.TreePMap;
  * @param lastId the highest id given to an import or a build; ids are never reused
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key
- * @param deletedVersionNumbers the last version number of each deleted dataset, from which a namesake continues
+ * @param tombstones the deleted datasets, by name
  */
 public record Catalog(
         long revision,
@@ -35,7 +35,7 @@ public record Catalog(
         SortedMap<Long, Build> builds,
         SortedMap<String, Blob> blobs,
         SortedMap<String, IdempotentResult> idempotentResults,
-        SortedMap<String, Long> deletedVersionNumbers) {
+        SortedMap<String, Dataset.Tombstone> tombstones) {
 
     public static final Catalog EMPTY = new Catalog(
             0,
@@ -57,7 +57,7 @@ public record Catalog(
         builds = TreePMap.fromSortedMap(builds);
         blobs = TreePMap.fromSortedMap(blobs);
         idempotentResults = TreePMap.fromSortedMap(idempotentResults);
-        deletedVersionNumbers = TreePMap.fromSortedMap(deletedVersionNumbers);
+        tombstones = TreePMap.fromSortedMap(tombstones);
     }
 
     public Dataset requireDataset(String name) {

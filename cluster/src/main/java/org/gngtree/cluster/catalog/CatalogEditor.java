@@ -20,7 +20,7 @@ public final class CatalogEditor {
     private TreePMap<Long, Build> builds;
     private TreePMap<String, Blob> blobs;
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
-    private TreePMap<String, Long> deletedVersionNumbers;
+    private TreePMap<String, Dataset.Tombstone> tombstones;
 
     CatalogEditor(Catalog base, long term) {
         this.base = base;
@@ -32,7 +32,7 @@ public final class CatalogEditor {
         builds = TreePMap.fromSortedMap(base.builds());
         blobs = TreePMap.fromSortedMap(base.blobs());
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
-        deletedVersionNumbers = TreePMap.fromSortedMap(base.deletedVersionNumbers());
+        tombstones = TreePMap.fromSortedMap(base.tombstones());
     }
 
     /** Returns the catalog as it was before the command. */
@@ -51,7 +51,7 @@ public final class CatalogEditor {
                 builds,
                 blobs,
                 idempotentResults,
-                deletedVersionNumbers);
+                tombstones);
     }
 
     /** Returns a lower bound of the ids of future builds that exceeds the ids of all present ones. */
@@ -153,7 +153,10 @@ public final class CatalogEditor {
 
     void removeDataset(Dataset dataset) {
         datasets = datasets.minus(dataset.name());
-        deletedVersionNumbers = deletedVersionNumbers.plus(dataset.name(), dataset.lastVersionNumber());
+        tombstones = tombstones.plus(
+                dataset.name(),
+                new Dataset.Tombstone(
+                        dataset.lastVersionNumber(), dataset.input().lastFileId()));
         dataset.input().files().forEach(this::removeFileBlobs);
         dataset.versions().forEach(this::removeVersionBlobs);
     }

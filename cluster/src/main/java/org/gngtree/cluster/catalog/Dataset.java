@@ -23,13 +23,13 @@ public record Dataset(
 
     public static final int DEFAULT_RETAINED_VERSION_COUNT = 2;
 
-    static Dataset createEmpty(String name, int dimension, long lastVersionNumber) {
+    static Dataset createEmpty(String name, int dimension, Tombstone namesake) {
         return new Dataset(
                 name,
                 dimension,
-                DatasetInput.EMPTY,
+                new DatasetInput(List.of(), 0, namesake.lastFileId()),
                 DEFAULT_RETAINED_VERSION_COUNT,
-                lastVersionNumber,
+                namesake.lastVersionNumber(),
                 List.of(),
                 null);
     }
@@ -72,5 +72,13 @@ public record Dataset(
     Dataset retainVersions(int count) {
         List<Version> retained = List.copyOf(versions.subList(Math.max(0, versions.size() - count), versions.size()));
         return new Dataset(name, dimension, input, count, lastVersionNumber, retained, schedule);
+    }
+
+    /**
+     * The numbers from which the namesake of a deleted dataset continues. A cut-off node may still serve an old version,
+     * which min_version must be able to exclude, and a delayed removal of an old file must not match a new one.
+     */
+    public record Tombstone(long lastVersionNumber, long lastFileId) {
+        static final Tombstone NONE = new Tombstone(0, 0);
     }
 }

@@ -45,10 +45,12 @@ public final class DatasetCommands {
     public record SetRetention(String key, String dataset, int versionCount) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
-            return editor.applyOnce("retention/" + dataset + "/" + key, "a retention change", () -> {
-                editor.putDataset(editor.getBase().requireDataset(dataset).retainVersions(versionCount));
-                return 0;
-            });
+            return editor.applyOnce(
+                    "retention/" + dataset + "/" + key, "a retention of " + versionCount + " versions", () -> {
+                        editor.putDataset(
+                                editor.getBase().requireDataset(dataset).retainVersions(versionCount));
+                        return 0;
+                    });
         }
     }
 

@@ -16,7 +16,6 @@ import org.gngtree.api.ErrorCode;
  * @param nextRowId the id of the next imported row; row ids and file ids are never reused
  */
 public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileId) {
-    static final DatasetInput EMPTY = new DatasetInput(List.of(), 0, 0);
 
     /** Returns the chunks that build {@code buildId} reads, or would read if it were submitted next. */
     public List<Chunk> listChunks(long buildId) {

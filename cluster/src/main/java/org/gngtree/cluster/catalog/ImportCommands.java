@@ -107,10 +107,9 @@ public final class ImportCommands {
             checkLabels(openImport);
             String name = openImport.dataset();
             checkDimension(catalog, name, openImport.dimension());
-            // A cut-off node may still serve a deleted namesake, which min_version must be able to exclude.
-            long lastVersionNumber = catalog.deletedVersionNumbers().getOrDefault(name, 0L);
-            Dataset dataset = catalog.datasets()
-                    .getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), lastVersionNumber));
+            Dataset.Tombstone namesake = catalog.tombstones().getOrDefault(name, Dataset.Tombstone.NONE);
+            Dataset dataset =
+                    catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), namesake));
             dataset.input().checkDuplicates(openImport);
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED));

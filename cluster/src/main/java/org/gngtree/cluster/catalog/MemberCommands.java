@@ -29,7 +29,8 @@ public final class MemberCommands {
     public record SetDraining(String key, String worker, boolean draining, int minWorkerCount) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
-            return editor.applyOnce("draining/" + key, "a draining change", () -> changeMember(editor));
+            return editor.applyOnce(
+                    "draining/" + key, (draining ? "draining " : "undraining ") + worker, () -> changeMember(editor));
         }
 
         private long changeMember(CatalogEditor editor) {

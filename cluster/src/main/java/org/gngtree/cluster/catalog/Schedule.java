@@ -15,7 +15,12 @@ public record Schedule(
         Timeline timeline,
         @Nullable Run lastRun) {
     /** A validated {@link ScheduleRequest} with its defaults filled in. */
-    public record Definition(String cron, String timeZone, BuildRequest build, int overdueAfterSeconds) {}
+    public record Definition(String cron, String timeZone, BuildRequest build, int overdueAfterSeconds) {
+        String describeParameters() {
+            return "the schedule '" + cron + "' in " + timeZone + " with overdue_after_seconds " + overdueAfterSeconds
+                    + " and " + build;
+        }
+    }
 
     /**
      * Which due times have run, and which one runs next.

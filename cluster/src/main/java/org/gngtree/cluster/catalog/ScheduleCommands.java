@@ -15,7 +15,7 @@ public final class ScheduleCommands {
             implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
-            return editor.applyOnce("schedule/" + dataset + "/" + key, "a schedule change", () -> {
+            return editor.applyOnce("schedule/" + dataset + "/" + key, definition.describeParameters(), () -> {
                 Dataset current = editor.getBase().requireDataset(dataset);
                 Schedule previous = current.schedule();
                 editor.putDataset(current.withSchedule(new Schedule(
