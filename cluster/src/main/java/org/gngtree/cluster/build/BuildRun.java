@@ -47,7 +47,7 @@ final class BuildRun {
     private final FinishedShards finishedShards;
     private final SortedMap<Integer, ShardBuilder.Result> shards;
     private @Nullable UpperTree upperTree;
-    private @Nullable Long inputChecksum;
+    private @Nullable CompletableFuture<Long> inputChecksum;
 
     BuildRun(
             BuildServices services,
@@ -70,20 +70,18 @@ final class BuildRun {
             UpperTree tree = growUpperTree();
             ShardPlan plan = ShardPlan.pack(tree, getBuild().subtreeRowLimit());
             workspace.getValues().publishPlan(tree, plan);
-            if (inputChecksum == null) {
+            if (inputChecksum == null || inputChecksum.isCompletedExceptionally()) {
                 progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
-                List<String> pushTargets = isPushed() ? planBuilders(plan) : List.of();
-                inputChecksum = plan.getShardCount() == 0
-                        ? 0L
-                        : services.reduceTree.reduceAll(
-                                workspace,
-                                job,
-                                new PartitionTask.SortByShard(tree.getLevels().size(), pushTargets));
+                inputChecksum = startSorting(tree, plan);
+            }
+            CompletableFuture<Long> sorting = inputChecksum;
+            if (isPushed()) {
+                Tasks.joinUnwrapped(sorting);
             }
             do {
-                buildMissingShards(tree, plan);
+                buildMissingShards(tree, plan, sorting);
                 finishedShards.awaitRestorations();
-            } while (shards.size() < plan.getShardCount() || !tryPublishVersion(tree));
+            } while (shards.size() < plan.getShardCount() || !tryPublishVersion(tree, Tasks.joinUnwrapped(sorting)));
         }
         progress.advanceTo(ProgressReporter.Phase.ACTIVATE, 0);
         // The nodes discard their counters once the build is final, so they are read first.
@@ -100,6 +98,16 @@ final class BuildRun {
         Build.Outcome outcome =
                 new Build.Outcome(Math.max(phaseSum, wallSeconds), summary.networkBytes(), summary.phaseUsage(), null);
         leadership.commitCommand(new BuildCommands.FinishBuild(job.buildId(), BuildState.COMMITTED, outcome));
+    }
+
+    /** Starts to sort all partitions by shard, which yields the input's checksum. Pulls need not wait for the slowest worker. */
+    private CompletableFuture<Long> startSorting(UpperTree tree, ShardPlan plan) {
+        if (plan.getShardCount() == 0) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        PartitionTask.SortByShard task =
+                new PartitionTask.SortByShard(tree.getLevels().size(), isPushed() ? planBuilders(plan) : List.of());
+        return node.tasks().forkTask(() -> services.reduceTree.reduceAll(workspace, job, task));
     }
 
     private boolean isPushed() {
@@ -184,7 +192,7 @@ final class BuildRun {
                 }));
     }
 
-    private void buildMissingShards(UpperTree tree, ShardPlan plan) {
+    private void buildMissingShards(UpperTree tree, ShardPlan plan, CompletableFuture<Long> sorting) {
         checkActive();
         finishedShards.awaitRestorations();
 
@@ -197,7 +205,6 @@ final class BuildRun {
         }
         Runnable reportProgress =
                 () -> progress.advanceTo(ProgressReporter.Phase.SHARDS, (double) shards.size() / plan.getShardCount());
-        reportProgress.run();
         TaskDispatcher<ShardBuilder.Result> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ !isPushed(),
@@ -208,12 +215,16 @@ final class BuildRun {
                 });
         dispatcher.runTasks(missingIndexes, plan::getRowCount, () -> {
             checkActive();
+            if (sorting.isDone()) {
+                Tasks.joinUnwrapped(sorting);
+                reportProgress.run();
+            }
             finishedShards.replaceSilentReplicas();
         });
     }
 
     /** Publishes the version if all its files load on enough replicas; otherwise replaces those that do not. */
-    private boolean tryPublishVersion(UpperTree tree) {
+    private boolean tryPublishVersion(UpperTree tree, long expectedChecksum) {
         progress.advanceTo(ProgressReporter.Phase.COMMIT, 0);
         Manifest manifest = Manifest.create(
                 tree,
@@ -222,7 +233,7 @@ final class BuildRun {
                         .map(result -> ShardSummary.fromBytes(result.summary()))
                         .toList());
         if (manifest.getRowCount() != getBuild().specification().rowCount()
-                || !Objects.equals(manifest.getRowChecksum(), inputChecksum)) {
+                || manifest.getRowChecksum() != expectedChecksum) {
             throw new IllegalStateException(
                     "the " + manifest.getRowCount() + " rows of the shards differ from the input");
         }

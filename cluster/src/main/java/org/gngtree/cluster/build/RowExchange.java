@@ -40,6 +40,13 @@ final class RowExchange {
 
     private static final RpcMethod<Boolean, Boolean> CONNECT = RpcMethod.define(
             "build.connect", RpcMethod.Purpose.SHUFFLE, Duration.ofSeconds(10), Boolean.class, Boolean.class);
+
+    /** Hedging a shard's pull makes the other replicas sort whole partitions, which delays every other pull from them. */
+    private static final HedgePolicy SHARD_POLICY = new HedgePolicy(Duration.ofSeconds(8), 8, Duration.ofMinutes(2));
+
+    /** No pull is hedged for this long after a source was seen sorting, or one failover would cause the next. */
+    private static final Duration SORTING_WINDOW = Duration.ofSeconds(12);
+
     private static final int CONNECT_CONCURRENCY = 16;
     /** A pull keeps about this many transfers in flight, in at least as many and at most {@link #MAX_CALL_COUNT} calls. */
     private static final int TRANSFERS_IN_FLIGHT = 6;
@@ -102,9 +109,14 @@ final class RowExchange {
 
     /** Adds the rows of a shard to {@code collector}. */
     void pullShard(Workspace workspace, BuildJob job, int levelCount, int shardIndex, RowSegments.Collector collector) {
-        List<Integer> partitions = workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH
-                ? RowPush.readInbox(node, workspace, shardIndex, collector)
-                : workspace.listPartitionIndexes();
+        List<Integer> partitions;
+        if (workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH) {
+            partitions = RowPush.readInbox(node, workspace, shardIndex, collector);
+        } else {
+            // Every builder waits for this worker's sort, which a pull would delay.
+            workspace.getShuffleStore().sortOwnPartitions(job, levelCount);
+            partitions = workspace.listPartitionIndexes();
+        }
         PullRequest request = new PullRequest(job, levelCount, partitions, new int[] {shardIndex}, isTwoHop(workspace));
         pullRows(workspace, PULL_SHARD, request, collector::addSegments);
     }
@@ -121,28 +133,17 @@ final class RowExchange {
         BuildJob job = request.job().forwardFrom(node.getName());
         Scatter<Integer, List<ByteBuffer>> scatter = new Scatter<>(
                 node.scheduler(),
-                request.relayed() ? HedgePolicy.FORWARDED_BUILD : HedgePolicy.BUILD,
+                request.relayed()
+                        ? HedgePolicy.FORWARDED_BUILD
+                        : method.equals(PULL_SHARD) ? SHARD_POLICY : HedgePolicy.BUILD,
                 request.relayed() ? createRelayFunction(workspace) : workspace::orderReplicas,
-                (worker, partitions) -> {
-                    List<ByteBuffer> replies = new ArrayList<>();
-                    for (int count = 0;
-                            count < partitions.size();
-                            count += replies.getLast().getInt()) {
-                        List<Integer> remaining = partitions.subList(count, partitions.size());
-                        replies.add(node.peers()
-                                .callNode(
-                                        worker,
-                                        method,
-                                        new PullRequest(
-                                                job,
-                                                request.levelCount(),
-                                                remaining,
-                                                request.keys(),
-                                                request.relayed())));
-                    }
-                    return replies;
-                });
+                (worker, partitions) -> pullFromWorker(
+                        workspace,
+                        worker,
+                        method,
+                        new PullRequest(job, request.levelCount(), partitions, request.keys(), request.relayed())));
         scatter.limitConcurrency(method.equals(PULL_SAMPLE) ? MAX_CALL_COUNT : chooseShardCallCount(workspace))
+                .limitHedging(() -> !workspace.hasSeenSortingSource(SORTING_WINDOW))
                 .reportStragglersTo(node.catalogClient()::reportStraggler)
                 .streamReplies(
                         request.partitions(),
@@ -151,6 +152,27 @@ final class RowExchange {
                             replies.forEach(sink);
                             return true;
                         }));
+    }
+
+    /** Returns the replies of {@code worker} that together cover {@code request}'s partitions. */
+    private List<ByteBuffer> pullFromWorker(
+            Workspace workspace, String worker, RpcMethod<PullRequest, ByteBuffer> method, PullRequest request) {
+        List<ByteBuffer> replies = new ArrayList<>();
+        for (List<Integer> remaining = request.partitions(); !remaining.isEmpty(); ) {
+            ByteBuffer reply = node.peers().callNode(worker, method, request.withPartitions(remaining));
+            int count = reply.getInt();
+            if (count > 0) {
+                replies.add(reply);
+                remaining = remaining.subList(count, remaining.size());
+            } else if (node.catalogClient().isSlow(worker)
+                    && remaining.stream()
+                            .noneMatch(index -> workspace.orderReplicas(index).indexOf(worker) == 0)) {
+                throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");
+            } else {
+                workspace.recordSortingSource();
+            }
+        }
+        return replies;
     }
 
     private int chooseShardCallCount(Workspace workspace) {
@@ -245,5 +267,9 @@ final class RowExchange {
      * @param relayed whether the receiver pulls the rows from their sources instead of serving its own
      */
     private record PullRequest(BuildJob job, int levelCount, List<Integer> partitions, int[] keys, boolean relayed)
-            implements BuildJob.Request {}
+            implements BuildJob.Request {
+        PullRequest withPartitions(List<Integer> newPartitions) {
+            return new PullRequest(job, levelCount, newPartitions, keys, relayed);
+        }
+    }
 }

@@ -2,6 +2,7 @@ package org.gngtree.cluster.build;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * at any input size. Under the push plan, one more file holds the segments that have arrived in advance.
  */
 final class ShuffleStore {
+    private static final Duration MAX_SORT_WAIT = Duration.ofSeconds(2);
+
     private final NodeContext node;
     private final Workspace workspace;
     private final Semaphore sortPermits;
@@ -37,6 +41,7 @@ final class ShuffleStore {
     private final Map<Integer, Run> runs = new HashMap<>();
 
     private final Memoizer<Run, StoredRun> storedRuns = new Memoizer<>();
+    private final Memoizer<Boolean, Boolean> ownSort = new Memoizer<>();
     private final Memoizer<Boolean, SegmentFile> inbox = new Memoizer<>();
     private final Map<InboxKey, SegmentFile.Location> inboxLocations = new ConcurrentHashMap<>();
     private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
@@ -47,7 +52,10 @@ final class ShuffleStore {
         this.sortPermits = new Semaphore(node.getTaskSlotCount(), true);
     }
 
-    /** Divides those of {@code partitions} that have no run among new runs, in turns, so that neighbours sort in parallel. */
+    /**
+     * Divides those of {@code partitions} that have no run among new runs, in turns, so that neighbours sort in parallel.
+     * Once this worker builds shards, it has memory only for runs of one partition.
+     */
     synchronized void planRuns(List<Integer> partitions) {
         List<Integer> unplanned =
                 partitions.stream().filter(index -> !runs.containsKey(index)).toList();
@@ -59,8 +67,12 @@ final class ShuffleStore {
                         workspace.getPartitionState(index).getPartition().rowCount())
                 .max()
                 .orElseThrow();
-        long maxMemberCount = Math.max(
-                1, node.settings().maxSubtreeBytes() / ((long) maxRowCount * workspace.getDimension() * Float.BYTES));
+        long maxMemberCount = ownSort.findValue(true).isPresent()
+                ? 1
+                : Math.max(
+                        1,
+                        node.settings().maxSubtreeBytes()
+                                / ((long) maxRowCount * workspace.getDimension() * Float.BYTES));
         int runCount = Math.clamp(
                 node.getTaskSlotCount(), (int) Math.ceilDiv(unplanned.size(), maxMemberCount), unplanned.size());
         for (int first = 0; first < runCount; first++) {
@@ -74,32 +86,60 @@ final class ShuffleStore {
     /** Sorts the run of a planned partition unless that is done, and returns the partition's row checksum. */
     long sortPartition(BuildJob job, int levelCount, int partitionIndex) {
         Run run = getRun(partitionIndex);
-        return storeRun(job, levelCount, run).rowChecksums()[run.partitions().indexOf(partitionIndex)];
+        return Tasks.joinUnwrapped(startRun(job, levelCount, run))
+                .rowChecksums()[run.partitions().indexOf(partitionIndex)];
+    }
+
+    /** Sorts the partitions that others pull from this worker, on the first call. After a failure they use other replicas. */
+    void sortOwnPartitions(BuildJob job, int levelCount) {
+        ownSort.getValue(true, () -> {
+            List<Integer> partitions = workspace.listPartitionIndexes().stream()
+                    .filter(index -> workspace.orderReplicas(index).indexOf(node.getName()) == 0)
+                    .toList();
+            planRuns(partitions);
+            return Tasks.tryAction(
+                    "Sorting partitions",
+                    () -> node.tasks()
+                            .mapParallel(
+                                    partitions,
+                                    node.getTaskSlotCount(),
+                                    index -> sortPartition(job, levelCount, index)));
+        });
     }
 
     /**
      * Returns a bulk message with a count and the segments of {@code shard} from that many of the first {@code
-     * partitions}. It ends with the segment that exceeds the transfer size.
+     * partitions}. It ends with the segment that exceeds the transfer size, or before a partition that is still being
+     * sorted. A count of 0 thus tells the caller that this worker is sorting, and has not stalled.
      */
     ByteBuffer readShard(BuildJob job, int levelCount, List<Integer> partitions, int shard) {
         planRuns(partitions);
+        List<Run> requestedRuns = partitions.stream().map(this::getRun).toList();
+        List<CompletableFuture<StoredRun>> futures = requestedRuns.stream()
+                .map(run -> startRun(job, levelCount, run))
+                .toList();
+        node.tasks().awaitDone(futures.getFirst(), MAX_SORT_WAIT);
         Map<Run, List<SegmentFile.Location>> locationsByRun = new LinkedHashMap<>();
         int count = 0;
         int size = Integer.BYTES;
         for (;
                 count < partitions.size()
+                        && futures.get(count).isDone()
                         && (count == 0 || size < node.settings().transferBytes());
                 count++) {
-            Run run = getRun(partitions.get(count));
-            int memberCount = run.partitions().size();
-            SegmentFile.Location location = storeRun(job, levelCount, run)
+            List<Integer> members = requestedRuns.get(count).partitions();
+            SegmentFile.Location location = Tasks.joinUnwrapped(futures.get(count))
                     .segments()
-                    .getLocation(SortedRows.getSegmentIndex(
-                            shard, run.partitions().indexOf(partitions.get(count)), memberCount));
-            locationsByRun.computeIfAbsent(run, key -> new ArrayList<>()).add(location);
+                    .getLocation(
+                            SortedRows.getSegmentIndex(shard, members.indexOf(partitions.get(count)), members.size()));
+            locationsByRun
+                    .computeIfAbsent(requestedRuns.get(count), key -> new ArrayList<>())
+                    .add(location);
             size += location.length();
         }
-        return readSegments(locationsByRun, count, size);
+        int partitionCount = count;
+        int replySize = size;
+        return node.rpc().produceBulkReply(() -> readSegments(locationsByRun, partitionCount, replySize));
     }
 
     /** Reads {@code partitions} into memory and passes them to {@code action}. */
@@ -107,10 +147,12 @@ final class ShuffleStore {
         List<PartitionState> states =
                 partitions.stream().map(workspace::getPartitionState).toList();
         SharedValues.ShardMap shardMap = workspace.getValues().getShardMap(job);
-        List<int[]> labels =
-                states.stream().map(state -> state.getLabels(job, levelCount)).toList();
-        return Tasks.runWithPermit(
-                sortPermits, () -> action.apply(new SortedRows(workspace.getDimension(), states, labels, shardMap)));
+        return Tasks.runWithPermit(sortPermits, () -> {
+            List<int[]> labels = states.stream()
+                    .map(state -> state.getLabels(job, levelCount))
+                    .toList();
+            return action.apply(new SortedRows(workspace.getDimension(), states, labels, shardMap));
+        });
     }
 
     /** Stores pushed segments of one partition, by shard index. */
@@ -150,14 +192,15 @@ final class ShuffleStore {
         return Objects.requireNonNull(runs.get(partitionIndex));
     }
 
-    private StoredRun storeRun(BuildJob job, int levelCount, Run run) {
-        try {
-            return storedRuns.getValue(
-                    run, () -> useSortedRows(job, levelCount, run.partitions(), rows -> writeRun(run, rows)));
-        } catch (RuntimeException error) {
-            splitRun(run);
-            throw error;
-        }
+    private CompletableFuture<StoredRun> startRun(BuildJob job, int levelCount, Run run) {
+        return storedRuns.startValue(run, node.scheduler(), () -> {
+            try {
+                return useSortedRows(job, levelCount, run.partitions(), rows -> writeRun(run, rows));
+            } catch (RuntimeException error) {
+                splitRun(run);
+                throw error;
+            }
+        });
     }
 
     private StoredRun writeRun(Run run, SortedRows rows) {

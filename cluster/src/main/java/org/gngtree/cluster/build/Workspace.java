@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Hashes;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one build on one node. All of it can be recomputed, so losing it costs time only. */
 final class Workspace {
@@ -33,6 +35,7 @@ final class Workspace {
     private final ExecutionPlan plan;
     private final ShuffleStore shuffleStore;
     private final AtomicBoolean isStarted = new AtomicBoolean();
+    private volatile @Nullable Long sortingNanoTime;
     private long cacheBytes;
 
     Workspace(NodeContext node, BlobStore store, Catalog catalog, long buildId) {
@@ -51,6 +54,16 @@ final class Workspace {
     /** Returns true for the first call only. */
     boolean markStarted() {
         return isStarted.compareAndSet(false, true);
+    }
+
+    /** Records that a source has replied that it is still sorting. */
+    void recordSortingSource() {
+        sortingNanoTime = node.scheduler().getNanoTime();
+    }
+
+    boolean hasSeenSortingSource(Duration window) {
+        Long nanoTime = sortingNanoTime;
+        return nanoTime != null && !node.tasks().hasElapsed(nanoTime, window);
     }
 
     BlobStore getStore() {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -36,18 +37,18 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result type
  */
 public final class TaskDispatcher<R> {
-    private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofMinutes(3));
+    private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 1.5, Duration.ofMinutes(3));
 
     /** Lengthens the delay while tasks are queued. A duplicate then adds load without ending the work sooner. */
-    private static final int EARLY_SPECULATION_FACTOR = 3;
+    private static final int EARLY_SPECULATION_FACTOR = 4;
 
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration WORKER_BACKOFF = Duration.ofSeconds(2);
     /** A worker steals only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
     private static final double MAX_WEIGHT_RATIO = 1.19;
 
-    /** A worker gets more tasks than it has memory for, because a task ends with transfers that need none. */
-    private static final int EXTRA_SLOT_COUNT = 1;
+    /** A worker counts as lagging below this multiple of the mean started weight. */
+    private static final double LAGGING_WEIGHT_RATIO = 0.9;
 
     private static final int MAX_FAILURE_COUNT = 5;
     private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
@@ -64,6 +65,7 @@ public final class TaskDispatcher<R> {
     private List<String> availableWorkers = List.of();
     private double meanTaskWeight;
     private long maxWorkerWeight;
+    private long startedWeight;
     private int queuedCount;
     private int unfinishedCount;
 
@@ -138,7 +140,7 @@ public final class TaskDispatcher<R> {
     private WorkerState getWorker(String name) {
         return workers.computeIfAbsent(name, key -> {
             Member member = node.getCatalog().members().get(name);
-            return new WorkerState(name, (member == null ? 1 : member.taskSlotCount()) + EXTRA_SLOT_COUNT);
+            return new WorkerState(name, member == null ? 1 : member.taskSlotCount());
         });
     }
 
@@ -173,9 +175,7 @@ public final class TaskDispatcher<R> {
         }
         Task task = worker.queue.isEmpty() ? pollOrphan(worker) : worker.queue.poll();
         if (task == null && allowsStealing) {
-            Deque<Task> longest =
-                    Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size())).queue;
-            task = !longest.isEmpty() && isWithinLimit(worker, longest.getLast()) ? longest.removeLast() : null;
+            task = stealTask(worker);
         }
         if (task == null) {
             return false;
@@ -183,6 +183,17 @@ public final class TaskDispatcher<R> {
         queuedCount--;
         startAttempt(worker, task);
         return true;
+    }
+
+    /** Takes the heaviest task within the limit from the longest queue, so that a slow worker ends with its lightest tasks. */
+    private @Nullable Task stealTask(WorkerState thief) {
+        Deque<Task> longest =
+                Collections.max(workers.values(), Comparator.comparingInt(other -> other.queue.size())).queue;
+        Optional<Task> task = longest.stream()
+                .filter(candidate -> isWithinLimit(thief, candidate))
+                .findFirst();
+        task.ifPresent(longest::remove);
+        return task.orElse(null);
     }
 
     private @Nullable Task pollOrphan(WorkerState worker) {
@@ -203,9 +214,18 @@ public final class TaskDispatcher<R> {
         return worker.startedWeight + task.weight <= maxWorkerWeight;
     }
 
+    /**
+     * A worker gets one task more than it has memory for, because a task ends with transfers that need none. A lagging
+     * worker's processor is busy without it, and the task would only lengthen the tail.
+     */
+    private int getSlotCount(WorkerState worker) {
+        boolean isLagging = worker.startedWeight < LAGGING_WEIGHT_RATIO * startedWeight / availableWorkers.size();
+        return worker.slotCount + (isLagging ? 0 : 1);
+    }
+
     private boolean hasFreeSlot(WorkerState worker) {
         return worker.isAvailable
-                && worker.runningCount < worker.slotCount
+                && worker.runningCount < getSlotCount(worker)
                 && (worker.failureNanoTime == null || node.tasks().hasElapsed(worker.failureNanoTime, WORKER_BACKOFF));
     }
 
@@ -234,6 +254,7 @@ public final class TaskDispatcher<R> {
         long startNanoTime = node.scheduler().getNanoTime();
         worker.runningCount++;
         worker.startedWeight += task.weight;
+        startedWeight += task.weight;
         task.runningCount++;
         task.startNanoTime = startNanoTime;
         task.triedWorkers.add(worker.name);

@@ -56,7 +56,7 @@ public final class ShardCache {
     public ShardCache(NodeContext node, BlobStore store) {
         this.node = node;
         this.store = store;
-        this.budgetBytes = node.settings().memoryBytes() / 2;
+        this.budgetBytes = node.settings().memoryBytes() / 7 * 3;
     }
 
     /** Runs {@code search} on the named shards, which stay open until it returns. */

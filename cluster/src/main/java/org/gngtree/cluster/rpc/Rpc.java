@@ -1,12 +1,15 @@
 package org.gngtree.cluster.rpc;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -17,10 +20,14 @@ import org.gngtree.cluster.runtime.Transport;
 public final class Rpc {
     private static final Codec<ErrorReply> ERROR_CODEC = Codec.createCbor(ErrorReply.class);
     private static final byte ERROR_MARKER = 1;
+    private static final long MAX_QUEUED_BULK_BYTES = 48 << 20;
+    private static final int MAX_PRODUCER_COUNT = 8;
+    private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final String localAddress;
     private final Transport transport;
     private final Tasks tasks;
+    private final Semaphore replyPermits = new Semaphore(MAX_PRODUCER_COUNT, true);
     private final TrafficMeter trafficMeter = new TrafficMeter();
     private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
     private final Map<String, Function<byte[], CompletableFuture<byte[]>>> asyncHandlers = new ConcurrentHashMap<>();
@@ -29,6 +36,19 @@ public final class Rpc {
         this.localAddress = localAddress;
         this.transport = transport;
         this.tasks = tasks;
+    }
+
+    /**
+     * Returns what {@code producer} returns, once the bulk lane's send queues have room. Callers bound only their own
+     * calls, so without this the replies of one node would grow with the number of its peers.
+     */
+    public <R> R produceBulkReply(Supplier<R> producer) {
+        return Tasks.runWithPermit(replyPermits, () -> {
+            while (transport.getQueuedBytes(Transport.Lane.BULK) > MAX_QUEUED_BULK_BYTES) {
+                tasks.sleep(QUEUE_POLL_INTERVAL);
+            }
+            return producer.get();
+        });
     }
 
     public TrafficMeter getTrafficMeter() {

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -13,16 +14,27 @@ public final class Memoizer<K, V> {
 
     /** Returns the remembered value of {@code key}, or computes and remembers it. */
     public V getValue(K key, Supplier<V> computation) {
+        return Tasks.joinUnwrapped(findOrStart(key, Runnable::run, computation));
+    }
+
+    /** Like {@link #getValue}, but computes on a new thread. The caller must not complete the future. */
+    public CompletableFuture<V> startValue(K key, Scheduler scheduler, Supplier<V> computation) {
+        return findOrStart(key, scheduler::startThread, computation);
+    }
+
+    private CompletableFuture<V> findOrStart(K key, Executor executor, Supplier<V> computation) {
         CompletableFuture<V> created = new CompletableFuture<>();
         CompletableFuture<V> existing = futures.putIfAbsent(key, created);
         if (existing != null) {
-            return Tasks.joinUnwrapped(existing);
+            return existing;
         }
-        Tasks.completeFrom(created, computation);
-        if (created.isCompletedExceptionally()) {
-            futures.remove(key, created);
-        }
-        return Tasks.joinUnwrapped(created);
+        executor.execute(() -> {
+            Tasks.completeFrom(created, computation);
+            if (created.isCompletedExceptionally()) {
+                futures.remove(key, created);
+            }
+        });
+        return created;
     }
 
     /** Shares a running computation of {@code key} without remembering its value. */

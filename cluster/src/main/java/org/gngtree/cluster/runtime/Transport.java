@@ -15,6 +15,11 @@ public interface Transport {
      */
     CompletableFuture<byte[]> sendRequest(String address, Lane lane, String method, byte[] request);
 
+    /** Returns the payload bytes that wait to be sent on {@code lane}. */
+    default long getQueuedBytes(Lane lane) {
+        return 0;
+    }
+
     /** Starts to accept requests. */
     void startListening(Handler handler);
 

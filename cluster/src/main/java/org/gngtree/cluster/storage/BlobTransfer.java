@@ -36,7 +36,7 @@ public final class BlobTransfer {
     public BlobTransfer(NodeContext node, BlobStore store) {
         this.node = node;
         this.store = store;
-        node.rpc().registerHandler(READ, this::readLocalPiece);
+        node.rpc().registerHandler(READ, request -> node.rpc().produceBulkReply(() -> readLocalPiece(request)));
         node.rpc().registerHandler(FETCH, request -> fetchBlob(request.blob()));
     }
 

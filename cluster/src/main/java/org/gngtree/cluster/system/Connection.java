@@ -33,7 +33,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final NetworkThread thread;
     private final Duration livenessTimeout;
     private final FrameReader reader;
-    private final FrameWriter writer = new FrameWriter();
+    private final FrameWriter writer;
     private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
     private String peerAddress;
     private @Nullable Channel channel;
@@ -52,6 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.peerAddress = peerAddress;
         this.livenessTimeout = livenessTimeout;
         this.reader = new FrameReader(thread.budget());
+        this.writer = new FrameWriter(thread.queuedBytes());
     }
 
     /** Starts a call. Unlike the other methods, this one may be called on any thread. */

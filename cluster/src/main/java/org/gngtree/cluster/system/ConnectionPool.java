@@ -57,6 +57,10 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         return connections.computeIfAbsent(address, this::openConnection).sendRequest(method, request);
     }
 
+    long getQueuedBytes() {
+        return threads.stream().mapToLong(thread -> thread.queuedBytes().get()).sum();
+    }
+
     /** Takes ownership of an accepted socket whose lane code has been read. */
     void adoptSocket(SocketChannel socket) throws IOException {
         NetworkThread thread = selectThread();

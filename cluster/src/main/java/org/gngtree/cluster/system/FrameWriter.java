@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,17 @@ final class FrameWriter {
     static final int BUFFER_BYTES = 128 << 10;
 
     private final Deque<Frame> queue = new ArrayDeque<>();
+    private final AtomicLong queuedBytes;
     private @Nullable Channel channel;
     private boolean writing;
 
     /** The bytes of the first frame's payload that are already written, or -1 before its header is written. */
     private int payloadOffset = -1;
+
+    /** Creates a writer that counts the payloads in its queue in {@code queuedBytes}. */
+    FrameWriter(AtomicLong queuedBytes) {
+        this.queuedBytes = queuedBytes;
+    }
 
     /** Starts to write the queue to a connected channel. */
     void attachChannel(Channel connectedChannel) {
@@ -33,6 +40,7 @@ final class FrameWriter {
 
     void enqueueFrame(Frame frame) {
         queue.add(frame);
+        queuedBytes.addAndGet(frame.payload().length);
         scheduleWrite();
     }
 
@@ -46,6 +54,7 @@ final class FrameWriter {
             Frame frame = frames.next();
             if (frame.type() == Frame.Type.REQUEST && frame.callId() == callId) {
                 frames.remove();
+                queuedBytes.addAndGet(-frame.payload().length);
                 return;
             }
         }
@@ -56,6 +65,7 @@ final class FrameWriter {
     }
 
     void discardAll() {
+        queue.forEach(frame -> queuedBytes.addAndGet(-frame.payload().length));
         queue.clear();
         payloadOffset = -1;
     }
@@ -103,7 +113,7 @@ final class FrameWriter {
             if (payloadOffset < frame.payload().length) {
                 break;
             }
-            queue.removeFirst();
+            queuedBytes.addAndGet(-queue.removeFirst().payload().length);
             payloadOffset = -1;
         }
         return buffer;

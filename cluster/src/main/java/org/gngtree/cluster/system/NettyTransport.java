@@ -62,6 +62,11 @@ public final class NettyTransport implements Transport, Closeable {
     }
 
     @Override
+    public long getQueuedBytes(Lane lane) {
+        return Objects.requireNonNull(pools.get(lane)).getQueuedBytes();
+    }
+
+    @Override
     public void startListening(Handler handler) {
         dispatcher.setHandler(handler);
         acceptor.startAccepting();

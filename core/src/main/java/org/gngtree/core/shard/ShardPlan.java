@@ -1,9 +1,8 @@
 package org.gngtree.core.shard;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.gngtree.core.tree.UpperTree;
 
@@ -33,8 +32,8 @@ public final class ShardPlan {
     }
 
     /**
-     * Divides the rows, in depth-first order, into equal ranges of at most {@code targetRowCount}, and puts each subtree in
-     * the range of its middle row. A shard thus differs from its range by less than the largest subtree.
+     * Fills shards with subtrees in depth-first order, each as near as possible to an equal share of at most {@code
+     * targetRowCount} rows. A shard of several subtrees exceeds that share by at most a quarter, which bounds its builder's memory.
      */
     public static ShardPlan pack(UpperTree tree, long targetRowCount) {
         if (targetRowCount < 1) {
@@ -46,20 +45,23 @@ public final class ShardPlan {
         }
         long rowCount = tree.getSpec(UpperTree.ROOT_LABEL).rowCount();
         long rangeSize = Math.ceilDiv(rowCount, Math.max(1, Math.ceilDiv(rowCount, targetRowCount)));
-        SortedMap<Long, IntStream.Builder> labelsByRange = new TreeMap<>();
+        List<IntStream.Builder> shards = new ArrayList<>();
         long firstRow = 0;
+        long shardRowCount = 0;
         for (int label : tree.getSubtreeLabels()) {
             long subtreeRowCount = tree.getSpec(label).rowCount();
-            labelsByRange
-                    .computeIfAbsent((firstRow + subtreeRowCount / 2) / rangeSize, _ -> IntStream.builder())
-                    .add(label);
+            if (shards.isEmpty()
+                    || firstRow + subtreeRowCount / 2 >= shards.size() * rangeSize
+                    || shardRowCount + subtreeRowCount > rangeSize + rangeSize / 4) {
+                shards.add(IntStream.builder());
+                shardRowCount = 0;
+            }
+            shards.getLast().add(label);
+            shardRowCount += subtreeRowCount;
             firstRow += subtreeRowCount;
         }
         return new ShardPlan(
-                tree,
-                labelsByRange.values().stream()
-                        .map(labels -> labels.build().toArray())
-                        .toList());
+                tree, shards.stream().map(labels -> labels.build().toArray()).toList());
     }
 
     public int getShardCount() {
