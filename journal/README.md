@@ -15,6 +15,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
+| | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
