@@ -9,8 +9,8 @@ import org.gngtree.core.local.LocalBuilder;
 import org.gngtree.formats.VectorFiles;
 
 /**
- * Builds a vector file twice on one thread and prints each {@code construction_seconds} as a JSON line. The second build runs
- * compiled code, as a worker's later builds do. Arguments: the file, and a directory for the two indexes.
+ * Builds a vector file three times on one thread and prints each {@code construction_seconds} as a JSON line. The last build runs
+ * mostly compiled code, as a worker's later builds do. Arguments: the file, and a directory for the indexes.
  */
 public final class RepeatedBuild {
     private static final TreeParameters PARAMETERS = new TreeParameters(1, TreeParameters.DEFAULT_LEAF_SIZE);
@@ -18,7 +18,7 @@ public final class RepeatedBuild {
     private RepeatedBuild() {}
 
     public static void main(String[] arguments) throws IOException {
-        for (String indexName : List.of("first", "second")) {
+        for (String indexName : List.of("first", "second", "third")) {
             LocalBuildResult result = LocalBuilder.build(
                     VectorFiles.open(List.of(Path.of(arguments[0]))),
                     PARAMETERS,
