@@ -3,12 +3,12 @@
 Figures are measured unless labelled. The machine is a 32-vCPU AMD EPYC (family 26) VM with AVX-512 and Temurin 25.
 **It was shared and overloaded,** with a load average of 20 to 310. Runs were pinned, but the same run varied by 2x, and
 sometimes more, so only large differences mean anything. The VM has no hardware counters; profiles are `perf record -e cpu-clock`.
-Rows have 64 dimensions. No change below altered a tree digest.
+Rows have 64 dimensions. No change before the [second pass](#second-pass) altered a tree digest; that section has the current figures.
 
 ## Problem
 
 `local build --threads 1` should construct at three times the rate of Faiss' adaptive k-means tree. In a new JVM it reached
-0.8 to 1.1 times. **Its medians are now 1.0 to 2.1 times, so the target is still missed.**
+0.8 to 1.1 times. **The first pass brought its medians to 1.0 to 2.1 times.**
 
 ```sh
 benchmarks/compare-construction /path/to/benchmark_peers.py /path/to/python --core 24
@@ -138,8 +138,136 @@ time and gains only disk space.
 | Subtrees of at most 8,000 or 16,000 rows, so that they fit in the cache | No gain; the additional level of labels appears to cost what it saves. |
 | Packing two axes per step | 233 ns instead of 278, in separate profiles, for twice the code. |
 
+## Second pass
+
+The same machine, at a load average of 10 to 78. Its speed moved by 2x within minutes, for Faiss too, so small effects were
+measured with both versions on one core at once, in thread CPU time. *Before* is `a5a5a6c` and *after* is `a8fed98`.
+
+### Result
+
+**The target is still missed:** the median ratios are 1.4 to 2.1 in a new JVM and 2.1 to 2.7 in a warm one.
+[docs/performance.md](../docs/performance.md#construction) has those runs. An earlier series, at a load average of 46 to 78 and
+with the second build of a JVM as the warm one:
+
+| Input | `construction_seconds` | Warm | Faiss | Median ratio | Warm ratio |
+|---|---|---|---|---|---|
+| `skewed`, 2M | 2.30, 2.78, 3.40 | 2.72, 2.37, 2.30 | 4.76, 5.67, 4.81 | 2.04 | 2.09 |
+| `manifold`, 2M | 2.48, 2.86, 3.20 | 2.34, 2.15, 2.20 | 4.80, 5.39, 5.73 | 1.88 | 2.50 |
+| `skewed`, 8M | 10.60, 10.79, 10.05 | 9.09, 7.73, 6.43 | 23.92, 20.41, 15.14 | 1.89 | 2.63 |
+| `manifold`, 8M | 9.63, 11.68, 10.26 | 9.10, 8.52, 6.63 | 20.38, 21.30, 16.09 | 1.82 | 2.43 |
+
+In a second build of 2M rows C2 still took 35% of the core, so the benchmark now takes the third.
+
+| Alternating on one core | Before | After |
+|---|---|---|
+| `skewed`, 8M, `construction_seconds` | 7.75, 9.88, 10.92 | 7.47, 8.01, 8.01 |
+| `skewed`, 8M, `total_seconds` | 22.7, 28.5, 28.0 | 23.6, 24.7, 25.2 |
+| `skewed`, 2M, `construction_seconds` | 3.41, 2.72, 3.61 | 2.66, 2.30, 2.33 |
+| `skewed`, 2M, `total_seconds` | 12.4, 10.5, 13.2 | 11.8, 10.0, 11.0 |
+| `manifold`, 2M, `construction_seconds` | 3.35, 2.53, 2.34 | 2.63, 2.78, 2.08 |
+| `manifold`, 2M, `total_seconds` | 13.2, 9.4, 9.3 | 11.8, 11.3, 10.3 |
+
+A worker's job is subtrees of 250,000 rows with unsorted ids. Thread CPU ns per row with G1, in the fourth pass over 2M rows of
+each of three alternating JVMs:
+
+| | Before | After |
+|---|---|---|
+| `skewed`, `SubtreeBuilder` | 501, 678, 497 | 692, 434, 447 |
+| `skewed`, `ShardWriter` | 521, 642, 645 | 550, 350, 468 |
+| `manifold`, `SubtreeBuilder` | 492, 548, 666 | 369, 380, 361 |
+| `manifold`, `ShardWriter` | 652, 655, 848 | 408, 413, 408 |
+
+By the medians that is 1.2 and 0.85 microseconds per row, or about 1.7 s less for a worker's 5M rows (extrapolated). Compiled code
+thus explains only about 6 of the 15 s that these steps took on a worker.
+
+### Where the time goes
+
+Of the 47 s of one `local build` of 8M rows on memory that the VM had not touched, 16 s were the kernel zeroing new pages, 5.6 s
+the two compilers, 2.7 s waiting for rows, 2.4 s scalar row packing and 1.3 s distances. In a later build of 2M rows the
+compilers took 6.2 of 14 s, and the Vector API's own methods were 46% of their time.
+
+| ns per row | Best | Median under load |
+|---|---|---|
+| 128 fused multiply-adds on 512 bits, the floor of an assignment to 32 centres | 22 | 24 |
+| The distance kernel on cached rows | 25 to 44 | 28 to 47 |
+| Reading a row from memory, sequentially | 11 to 26 | 39 to 46 |
+| The same in runs of 8 KB | 16 to 30 | 41 to 64 |
+| Gathering rows of 1 group in 32, with prefetch | 76 to 121 | |
+| Scattering them | 42 to 53 | |
+
+I expected arithmetic to matter and planned a filter in front of the assignment. It is a sixth of construction. A row of 8M
+`skewed` crosses the memory bus about five times, and those reads do not overlap with arithmetic: Java has no prefetch
+instruction, and a load that misses stalls the core. The floor of this design under load is about 5 x 45 + 4.5 x 24 = 330 ns
+(calculated). Warm builds took 620 to 950 ns at 8M rows, and a third of Faiss' time was 610 to 780 ns.
+
+### What each change gained
+
+| Change | Effect, ns per row unless stated |
+|---|---|
+| Assign and regroup in one pass, through an 8 KB page per child, and keep a row order instead of sorting rows | `SubtreeBuilder` 754 to 860 became 621 to 727, both on one core at once. Leaf hashes changed in the same step: they cover a checksum of the rows, not 16 bytes per row. |
+| Box and checksum of a leaf from its pages, while they are cached | 30 to 90 less in 8 of 10 pairs, and about 20 and 60 more in two |
+| Integer comparisons in the box kernel | 24 to about 9 (separate profiles) |
+| Encode a leaf in one pass over a cached copy; inner balls around the splitter's weighted centres | mean 71 to 6; subtracting the projection's origin 80 to 6; distances to balls 44 to about 10 (separate profiles) |
+| SIMD cell bounds and offsets, joined in pairs by a scalar loop; the format is unchanged | packing 300 to about 100 (separate profiles) |
+| Prefetch a splitter's centres | with 705 open nodes 208 to 268 became 184 to 236 |
+| Load a batch's ids before its rows | not measured alone; the misses were 45 in a profile |
+| Warm up the encoding kernels before a local build of 100,000 rows or more | `total_seconds` lower in 5 of 6 pairs at 2M rows, by 0.7 to 2.3 s, and 3 s higher in one. Their compilation no longer competes with construction: 0 to 0.6 s less in 5 of 6 pairs, which is moved, not saved. |
+| A young generation of 96 MB instead of 24 MB on one core | `construction_seconds` 2.61, 2.67, 2.92 became 2.21, 2.18, 2.76 |
+| Workers build small random trees at start-up | not measured on a cluster; a JVM's first 2M rows take 130 to 310 more without it, in five of six JVMs |
+
+`local build` still does not warm up its construction code, because that would only move time out of the reported figure.
+
+### Packing the shuffle
+
+`RowPacker` keeps 28 bits of a value, since nearly all exponents lie in a window of 16, and codes ids as differences. A row takes
+226 bytes instead of 264 on `skewed` and `manifold`, and 227 on real descriptors. The 38 bytes are worth 340 ns of network time.
+
+| Version | Pack | Unpack |
+|---|---|---|
+| Scalar, groups of eight values | 113 to 122 | 81 to 89 |
+| Loops over planes, meant for C2's auto-vectorizer | 135 to 156 | 53 to 65 |
+| **Vector API** | 25 to 47 | 13 to 33 |
+
+Not built: three exponent bits with escapes would save 7 more bytes (calculated) and need variable-length data.
+
+### One more refinement round
+
+Mean squared distance to the leaf mean. Faiss' tree has 0.08909 on the real descriptors, so the limit is 0.09176.
+
+| Refinement | Real, mean of 32 seeds | Real, worst seed | `manifold`, 1M | `skewed`, 1M |
+|---|---|---|---|---|
+| 3 rounds | 0.09086 | 0.09184 | 0.3792 | 2.175 |
+| **4 rounds** | 0.09055 | 0.09167 | 0.3775 | 2.119 |
+| 5 rounds | 0.09036 | 0.09183 | 0.3758 | |
+| 3 rounds, the last of 128 rows per neuron | 0.09066 | 0.09174 | 0.3785 | |
+| 4 rounds, the last of 128 | 0.09037 | 0.09139 | 0.3765 | |
+| 5 rounds of 32 rows, the last of 128 | 0.09054, with 5% more leaves | 0.09154 | 0.3782 | 2.030 |
+
+Four rounds are the cheapest that keep every seed within the limit. Only nodes of at most 524,288 rows take the fourth, so large
+builds get no further barrier.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Dot-product form, and 8 rows by 2 vectors | 21 to 27 ns against 23 to 39. Not worth another assignment function, and the router relies on this one's error bound. |
+| No prefetch, or loads of the next rows between kernel calls | On runs of 8 KB, 124 to 186 ns against 82 to 119 with the blocking prefetch |
+| Reading a node of up to 16,384 rows sequentially before training | No gain |
+| Pages of 4 or 16 KB; input blocks of 32 MB; subtrees a quarter of the size; huge pages | No gain above the noise |
+| 64 to 256 rows per open node in a cluster's assignment pass | 15% to 25% less with 705 open nodes, for blocks of 11 to 46 MB; not taken |
+| Kernel compile thresholds scaled by 0.005 to 0.1, blocking compilation, the Vector API excluded from C2 | The warm-up halves, but 5 of 11 combinations left code that stayed 2 to over 10 times slower |
+| A helper method that returns a vector | The launcher forbids inlining it, and the box kernel took 4.4 s instead of 0.2 s |
+| The centre of the box as the ball centre of a split by id | Duplicates got a projection, and a kNN query read more than its test allows; the mean of a sample works |
+
+### Shard bytes
+
+Unchanged. Calculated gains for a worker with 5M rows, at 0.09 s per byte: records without padding 0.45 s, and ids as
+differences about 0.1 s; both need an index of records. Projected codes cost 0.8 s to send, and about 1 s to recompute on two
+replicas.
+
 ## Not tried
 
-- SIMD packing and unpacking. It needs the codes row by row, and cells in float32.
-- Partitioning the input in recycled pages, so that no pass reads rows out of order.
+- Encoding a leaf directly after its parent's partitioning, which would save one read from memory of about five.
+- Partitioning a local subtree straight from the input blocks, which would save another.
+- Joining the packed pairs with SIMD prefix sums; the scalar loop takes 55 to 65 ns per row.
 - Fewer centres per instruction for nodes with up to four children, which use a quarter of the lanes.

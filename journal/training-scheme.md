@@ -25,6 +25,9 @@ if that is more, up to 12,288 per round.
 | 2, refinement | 64 | move winners 1.5 times the way to their means |
 | 1, final | 64 | move winners to their means |
 
+A node of at most 524,288 rows now takes a third refinement round, which the figures below lack: see
+[construction-speed.md](construction-speed.md#one-more-refinement-round).
+
 A partition's statistics for one round take at most 15 KB during growth and 9 KB afterwards (calculated). An edge is a bit,
 not a count: the update only asks whether any row used it.
 
