@@ -205,15 +205,15 @@ instruction, and a load that misses stalls the core. The floor of this design un
 | Change | Effect, ns per row unless stated |
 |---|---|
 | Assign and regroup in one pass, through an 8 KB page per child, and keep a row order instead of sorting rows | `SubtreeBuilder` 754 to 860 became 621 to 727, both on one core at once. Leaf hashes changed in the same step: they cover a checksum of the rows, not 16 bytes per row. |
-| Box and checksum of a leaf from its pages, while they are cached | 30 to 90 less in 8 of 10 pairs, and about 20 and 60 more in two |
+| Box and checksum of a leaf from its pages, while they are cached | 18 to 91 less in 8 of 10 pairs, and 14 and 62 more in two |
 | Integer comparisons in the box kernel | 24 to about 9 (separate profiles) |
 | Encode a leaf in one pass over a cached copy; inner balls around the splitter's weighted centres | mean 71 to 6; subtracting the projection's origin 80 to 6; distances to balls 44 to about 10 (separate profiles) |
 | SIMD cell bounds and offsets, joined in pairs by a scalar loop; the format is unchanged | packing 300 to about 100 (separate profiles) |
 | Prefetch a splitter's centres | with 705 open nodes 208 to 268 became 184 to 236 |
 | Load a batch's ids before its rows | not measured alone; the misses were 45 in a profile |
-| Warm up the encoding kernels before a local build of 100,000 rows or more | `total_seconds` lower in 5 of 6 pairs at 2M rows, by 0.7 to 2.3 s, and 3 s higher in one. Their compilation no longer competes with construction: 0 to 0.6 s less in 5 of 6 pairs, which is moved, not saved. |
+| Warm up the encoding kernels before a local build of 100,000 rows or more | `total_seconds` lower in 5 of 6 pairs at 2M rows, by 0.2 to 2.3 s, and 3 s higher in one. Their compilation no longer competes with construction: 0 to 0.6 s less in 5 of 6 pairs, which is moved, not saved. |
 | A young generation of 96 MB instead of 24 MB on one core | `construction_seconds` 2.61, 2.67, 2.92 became 2.21, 2.18, 2.76 |
-| Workers build small random trees at start-up | not measured on a cluster; a JVM's first 2M rows take 130 to 310 more without it, in five of six JVMs |
+| Workers build small random trees at start-up | not measured on a cluster; a JVM's first 2M rows take 110 to 305 more without it, in five of six JVMs |
 
 `local build` still does not warm up its construction code, because that would only move time out of the reported figure.
 
@@ -243,8 +243,8 @@ Mean squared distance to the leaf mean. Faiss' tree has 0.08909 on the real desc
 | 4 rounds, the last of 128 | 0.09037 | 0.09139 | 0.3765 | |
 | 5 rounds of 32 rows, the last of 128 | 0.09054, with 5% more leaves | 0.09154 | 0.3782 | 2.030 |
 
-Four rounds are the cheapest that keep every seed within the limit. Only nodes of at most 524,288 rows take the fourth, so large
-builds get no further barrier.
+Four rounds keep every seed within the limit, and gain more than a doubled last round, which costs as much.
+Only nodes of at most 524,288 rows take the fourth, so large builds get no further barrier.
 
 ### What failed
 
