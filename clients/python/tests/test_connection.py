@@ -174,6 +174,23 @@ def test_writes_apply_once_when_each_first_reply_is_lost(cluster, client, new_da
         handle.delete()
 
 
+def test_retried_deletion_spares_a_dataset_created_in_between(cluster, new_dataset):
+    new_dataset.import_rows(np.eye(3))
+    recreated = threading.Event()
+
+    def recreate_and_drop_first_reply(method, path):
+        if method != "DELETE" or recreated.is_set():
+            return None
+        recreated.set()
+        new_dataset.import_rows(np.eye(2))
+        return "drop"
+
+    with run_proxy(cluster, recreate_and_drop_first_reply) as endpoint:
+        cluster.create_client(endpoint).get_dataset(new_dataset.name).delete()
+
+    assert new_dataset.get_status().row_count == 2
+
+
 def test_waiting_ends_at_the_timeout_or_on_cancellation(cluster, client, new_dataset):
     new_dataset.import_rows(np.eye(3))
     coordinator_client = cluster.create_client(cluster.endpoints[0])

@@ -63,9 +63,9 @@ class Dataset:
         return parse_dataset_status(self._caller.execute_request(Request("GET", self._path)))
 
     def delete(self) -> None:
-        """Deletes the rows and all versions. A missing dataset is no error, because a retry also finds none."""
+        """Deletes the rows and all versions. A missing dataset is no error."""
         with suppress(NotFoundError):
-            self._caller.execute_request(Request("DELETE", self._path))
+            self._caller.execute_request(Request("DELETE", self._path, headers=create_idempotency_header(None)))
 
     def import_rows(
         self, rows: ArrayLike, labels: LabelSequence | None = None, *, file_name: str | None = None
