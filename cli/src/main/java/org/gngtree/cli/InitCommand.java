@@ -62,6 +62,11 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--secure", description = "Use TLS and tokens even if every host is loopback.")
     boolean secure;
 
+    @Option(
+            names = "--rotate-certificates",
+            description = "Replace the authority and all node certificates in D, which revokes the old ones.")
+    boolean rotateCertificates;
+
     private record Result(String directory, boolean secure, List<Node> nodes) {}
 
     private record Node(String name, NodeRole role, String zone, String endpoint) {}
@@ -82,11 +87,17 @@ final class InitCommand implements Callable<Integer> {
 
     private ClusterConfiguration writeConfiguration(
             List<NodeAddress> coordinatorAddresses, List<NodeAddress> workerAddresses) throws IOException {
-        if (Stream.of(add, replacedNode != null, secure)
+        if (Stream.of(add, replacedNode != null, secure, rotateCertificates)
                         .filter(Boolean::booleanValue)
                         .count()
                 > 1) {
-            throw new CommandFailure("--add, --replace and --secure exclude each other");
+            throw new CommandFailure("--add, --replace, --secure and --rotate-certificates exclude each other");
+        }
+        if (rotateCertificates) {
+            if (!coordinatorAddresses.isEmpty() || !workerAddresses.isEmpty()) {
+                throw new CommandFailure("--rotate-certificates takes no --coordinator or --worker");
+            }
+            return ClusterInitializer.rotateCertificates(directory);
         }
         if (replacedNode != null) {
             List<NodeAddress> addresses = Stream.concat(coordinatorAddresses.stream(), workerAddresses.stream())

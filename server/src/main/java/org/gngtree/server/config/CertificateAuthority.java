@@ -38,7 +38,7 @@ import org.gngtree.cluster.system.PemFiles;
  * The private certificate authority of one cluster. It issues EC P-256 node certificates and is thread-safe.
  *
  * <p>Certificates are valid from 1970 to 9999 (RFC 5280, section 4.1.2.5), so that neither a wrong clock nor an expiry
- * date can disconnect the nodes.
+ * date can disconnect the nodes. {@link ClusterInitializer#rotateCertificates} revokes them.
  */
 final class CertificateAuthority {
     private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");

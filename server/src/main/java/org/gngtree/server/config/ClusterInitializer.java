@@ -75,6 +75,17 @@ public final class ClusterInitializer {
         return saveWithCredentials(directory, current.withNodes(nodes), List.of(replacement));
     }
 
+    /** Replaces the certificate authority and the credentials of every node, which revokes all earlier certificates. */
+    public static ClusterConfiguration rotateCertificates(Path directory) throws IOException {
+        ClusterConfiguration configuration = ClusterConfiguration.read(directory);
+        if (configuration.security() == null) {
+            throw new IllegalArgumentException(
+                    "the cluster in %s uses no TLS, so it has no certificates".formatted(directory));
+        }
+        CertificateAuthority.create(new ConfigurationDirectory(directory), configuration.clusterId());
+        return saveWithCredentials(directory, configuration, configuration.nodes());
+    }
+
     private static ClusterConfiguration createConfiguration(
             Path directory, @Nullable SecurityConfiguration security, List<NodeConfiguration> nodes) {
         if (ClusterConfiguration.existsIn(directory)) {

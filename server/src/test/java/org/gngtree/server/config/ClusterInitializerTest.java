@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
@@ -97,6 +98,25 @@ class ClusterInitializerTest {
         assertThatThrownBy(() -> ClusterInitializer.addNodes(directory, List.of(), parseAddresses("b.test")))
                 .hasMessageContaining("ca.key does not exist");
         assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
+    }
+
+    @Test
+    void rotationRevokesAllCertificatesAndKeepsTheConfiguration() throws Exception {
+        ClusterConfiguration created = createMultiMachineCluster();
+        var files = new ConfigurationDirectory(directory);
+        X509Certificate revoked = files.readCredentials("worker-0").certificate();
+        Files.delete(files.getCaKeyFile());
+
+        ClusterInitializer.rotateCertificates(directory);
+
+        assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
+        for (NodeConfiguration node : created.nodes()) {
+            files.readCredentials(node.name());
+        }
+        assertCertifiesHost("worker-0", "a.test");
+        assertThatThrownBy(() -> revoked.verify(
+                        files.readCredentials("worker-0").caCertificate().getPublicKey()))
+                .isInstanceOf(SignatureException.class);
     }
 
     @Test
