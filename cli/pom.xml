@@ -100,6 +100,15 @@
             <manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
           </archive>
         </configuration>
+        <executions>
+          <!-- The tests of the release archive run commands with the same classes. -->
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <!-- Tests named *IT run the packaged scripts. -->
       <plugin>

@@ -10,7 +10,7 @@ import org.gngtree.api.ApiJson;
 import tools.jackson.databind.JsonNode;
 
 /** The exit status and the output of one command. */
-record CommandResult(int exitStatus, String out, String err) {
+public record CommandResult(int exitStatus, String out, String err) {
 
     /** Runs a command in this JVM. Arguments are converted with {@code toString}. */
     static CommandResult runInProcess(Object... arguments) {
@@ -23,7 +23,7 @@ record CommandResult(int exitStatus, String out, String err) {
         return new CommandResult(exitStatus, out.toString(), err.toString());
     }
 
-    CommandResult assertSuccess() {
+    public CommandResult assertSuccess() {
         assertThat(exitStatus).as(err).isZero();
         return this;
     }
@@ -38,7 +38,7 @@ record CommandResult(int exitStatus, String out, String err) {
                 .contains(expectedParts);
     }
 
-    JsonNode parseJson() {
+    public JsonNode parseJson() {
         assertThat(assertSuccess().out).hasLineCount(1);
         return ApiJson.MAPPER.readTree(out);
     }

@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Runs the packaged script as a user does.
+ * Runs a program, by default the packaged script, as a user does.
  *
- * @param outputDirectory receives the files that capture standard output and standard error
+ * @param outputDirectory the working directory, which receives the files that capture standard output and standard error
  */
-record Launcher(Path script, Path outputDirectory, Map<String, String> environment) {
+public record Launcher(Path script, Path outputDirectory, Map<String, String> environment) {
     static final Path DISTRIBUTION_DIRECTORY = Path.of("target").toAbsolutePath();
 
     static Launcher create(Path outputDirectory) {
@@ -29,12 +29,13 @@ record Launcher(Path script, Path outputDirectory, Map<String, String> environme
         return new Launcher(script, outputDirectory, newEnvironment);
     }
 
-    CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
+    public CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
         Path errFile = Files.createTempFile(outputDirectory, "command-", ".err");
         Path outFile = Files.createTempFile(outputDirectory, "command-", ".out");
         ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(script), Arrays.stream(arguments))
                         .map(Object::toString)
                         .toList())
+                .directory(outputDirectory.toFile())
                 .redirectOutput(outFile.toFile())
                 .redirectError(errFile.toFile());
         builder.environment()

@@ -7,12 +7,11 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.gngtree.api.ApiJson;
+import org.gngtree.cli.CommandResult;
+import org.gngtree.cli.Launcher;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +29,6 @@ class ReleaseArchiveIT {
     private static Path homeDirectory;
     private static Path launcher;
 
-    private record Output(String out, String err) {}
-
     @BeforeAll
     static void unpackArchive() throws Exception {
         Path archive = Path.of("target", "gngtree-" + VERSION + ".tar.gz").toAbsolutePath();
@@ -42,8 +39,7 @@ class ReleaseArchiveIT {
 
     @Test
     void runsTheDemo() throws Exception {
-        JsonNode result = ApiJson.MAPPER.readTree(
-                runCommand(Map.of(), launcher, "demo", "--json").out());
+        JsonNode result = runCommand(Map.of(), launcher, "demo", "--json").parseJson();
 
         assertThat(result.get("answers_equal_scan").asBoolean()).isTrue();
     }
@@ -52,7 +48,7 @@ class ReleaseArchiveIT {
     void runsTheJavaExample() throws Exception {
         Path cluster = directory.resolve("cluster");
         try {
-            Output status = runCommand(
+            CommandResult status = runCommand(
                     Map.of(),
                     launcher,
                     "cluster",
@@ -61,10 +57,9 @@ class ReleaseArchiveIT {
                     "--coordinators=1",
                     "--workers=1",
                     "--json");
-            String endpoint =
-                    ApiJson.MAPPER.readTree(status.out()).at("/endpoints/0").asString();
+            String endpoint = status.parseJson().at("/endpoints/0").asString();
 
-            Output example = runCommand(
+            CommandResult example = runCommand(
                     Map.of("GNGTREE_ENDPOINT", endpoint),
                     Path.of(System.getProperty("java.home"), "bin/java"),
                     "-cp",
@@ -110,33 +105,17 @@ class ReleaseArchiveIT {
         Path unit = directory.resolve("gngtree-" + role + "@17.service");
         Files.writeString(unit, template.replace("/opt/gngtree", homeDirectory.toString()));
 
-        Output output = runCommand(Map.of(), "systemd-analyze", "verify", unit);
+        CommandResult output = runCommand(Map.of(), "systemd-analyze", "verify", unit);
 
         // An unknown directive is only a warning. Warnings about the machine's own units are ignored.
         assertThat(output.out() + output.err()).doesNotContain("gngtree");
     }
 
     /** Runs a command in the temporary directory and asserts that it succeeds. */
-    private static Output runCommand(Map<String, String> environment, Object... command) throws Exception {
-        Path outFile = Files.createTempFile(directory, "command-", ".out");
-        Path errFile = Files.createTempFile(directory, "command-", ".err");
-        ProcessBuilder builder = new ProcessBuilder(
-                        Arrays.stream(command).map(Object::toString).toList())
-                .directory(directory.toFile())
-                .redirectOutput(outFile.toFile())
-                .redirectError(errFile.toFile());
-        builder.environment().keySet().removeIf(name -> name.startsWith("GNGTREE_"));
-        builder.environment().putAll(environment);
-        Process process = builder.start();
-        try {
-            assertThat(process.waitFor(Duration.ofMinutes(5)))
-                    .as("%s exits", builder.command())
-                    .isTrue();
-        } finally {
-            process.destroy();
-        }
-        Output output = new Output(Files.readString(outFile), Files.readString(errFile));
-        assertThat(process.exitValue()).as("%s: %s", builder.command(), output).isZero();
-        return output;
+    private static CommandResult runCommand(Map<String, String> environment, Object program, Object... arguments)
+            throws Exception {
+        return new Launcher(Path.of(program.toString()), directory, environment)
+                .runCommand(arguments)
+                .assertSuccess();
     }
 }
