@@ -21,9 +21,7 @@ public final class ErrorMessages {
             case CompletionException wrapper when wrapper.getCause() != null -> describeFailure(wrapper.getCause());
             case FileSystemException exception
             when exception.getReason() == null -> exception.getMessage() + ": " + describeReason(exception);
-            case ApiException exception
-            when exception.getCode() == ErrorCode.UNAUTHENTICATED ->
-                exception.getMessage() + " (the command line takes the token from GNGTREE_TOKEN)";
+            
             case ApiException _, CommandFailure _, IOException _, IllegalArgumentException _
             when failure.getMessage() != null -> String.valueOf(failure.getMessage());
             case InterruptedException _ -> "interrupted";
