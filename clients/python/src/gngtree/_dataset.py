@@ -86,7 +86,8 @@ class Dataset:
 
     def remove_file(self, file_id: int) -> DatasetStatus:
         """Omits the rows of an imported file from later builds. The ids of other rows do not change."""
-        return parse_dataset_status(self._caller.execute_request(Request("DELETE", f"{self._path}/files/{file_id:d}")))
+        request = Request("DELETE", f"{self._path}/files/{file_id:d}", headers=create_idempotency_header(None))
+        return parse_dataset_status(self._caller.execute_request(request))
 
     def submit_build(
         self,

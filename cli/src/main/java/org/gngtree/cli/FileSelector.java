@@ -1,6 +1,8 @@
 package org.gngtree.cli;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cli.console.CommandFailure;
@@ -13,7 +15,10 @@ final class FileSelector {
     @Nullable
     Long id;
 
-    @Option(names = "--file", paramLabel = "FILE", description = "The file's name in 'dataset files'.")
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "The file's name in 'dataset files', or its relative path.")
     @Nullable
     String name;
 
@@ -21,8 +26,12 @@ final class FileSelector {
         if (id != null) {
             return id;
         }
+        // An import records the absolute path of a local file.
+        Set<String> names = Set.copyOf(List.of(
+                String.valueOf(name),
+                Path.of(String.valueOf(name)).toAbsolutePath().normalize().toString()));
         List<Long> ids = client.listFiles(dataset).stream()
-                .filter(file -> !file.removed() && file.name().equals(name))
+                .filter(file -> !file.removed() && names.contains(file.name()))
                 .map(ImportedFile::id)
                 .toList();
         if (ids.isEmpty()) {

@@ -9,7 +9,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 
 /** Converts a failure to the one line that a user sees. */
 public final class ErrorMessages {
@@ -21,7 +20,7 @@ public final class ErrorMessages {
             case CompletionException wrapper when wrapper.getCause() != null -> describeFailure(wrapper.getCause());
             case FileSystemException exception
             when exception.getReason() == null -> exception.getMessage() + ": " + describeReason(exception);
-            
+
             case ApiException _, CommandFailure _, IOException _, IllegalArgumentException _
             when failure.getMessage() != null -> String.valueOf(failure.getMessage());
             case InterruptedException _ -> "interrupted";
