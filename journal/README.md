@@ -28,3 +28,4 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [python-client](python-client.md) | The client's HTTP layer |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
+| | [library-review](library-review.md) | The code against its libraries and file formats |

@@ -56,7 +56,7 @@ are the Snappy and Zstandard native libraries.
   channel, as from S3, the same file failed at row 488,960. With 8 MiB ranges it was read in a 96 MiB heap. The only
   controls are two `hardwood.internal.*` properties, so check them when upgrading. The mapping was then removed.
 - **Hardwood fails on an empty row group**, as pyarrow writes it for an empty table. A file without rows is skipped before
-  decoding. One with an empty group among others is refused; a byte-range filter did not exclude that group.
+  decoding. A byte-range filter did not exclude an empty group among others; removing it from the metadata does.
 - **Hardwood logs to standard error** at level INFO when it first decodes a page.
 - **A Parquet file with 2,048 scalar columns is slow**: 3,000 rows took 19 s at a load average above 100. Not pursued; a list
   column does not have the problem.
