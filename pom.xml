@@ -137,6 +137,27 @@
   </build>
 
   <profiles>
+    <!-- Tests the classes of an earlier build and writes none, so that several Maven processes can run at once. -->
+    <profile>
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatter check and linter on all code; Error Prone and NullAway on main sources. -->
     <profile>
       <id>checks</id>

@@ -113,6 +113,11 @@
       <!-- Tests named *IT run the packaged scripts. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <gngtree.test.fork>0${surefire.forkNumber}</gngtree.test.fork>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <execution>
             <id>distribution-tests</id>

@@ -44,9 +44,9 @@ def run_gngtree(*arguments):
 
 
 def find_free_ports(port_count):
-    """Returns the first of `port_count` consecutive free ports below the ephemeral range."""
+    """Returns the first of `port_count` consecutive free ports, between those of the Java tests."""
     while True:
-        first_port = random.randrange(10_000, 16_000)
+        first_port = random.randrange(16_400, 19_900)
         try:
             with ExitStack() as sockets:
                 for port in range(first_port, first_port + port_count):

@@ -25,7 +25,8 @@ import tools.jackson.databind.JsonNode;
 /** Imports files into one real cluster, whose workers may read the directory {@code shared} and a local SeaweedFS. */
 class ImportIT {
     private static final int DIMENSION = 64;
-    private static final Path SAMPLES = Path.of("../formats/src/test/resources/samples");
+    private static final Path SAMPLES =
+            Path.of("../formats/src/test/resources/samples").toAbsolutePath();
 
     @TempDir
     static Path directory;
