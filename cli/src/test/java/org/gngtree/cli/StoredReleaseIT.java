@@ -1,0 +1,152 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gngtree.api.ApiJson;
+import org.gngtree.cli.loopback.FreePorts;
+import org.gngtree.core.io.DurableFiles;
+import org.gngtree.server.config.ClusterConfiguration;
+import org.gngtree.server.config.ClusterInitializer;
+import org.gngtree.server.config.NodeAddress;
+import org.gngtree.server.config.NodeConfiguration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Opens the files that {@code src/test/releases/store-release} wrote for each release. Answers are compared with a scan
+ * of the stored input, and no stored digest with a new one, so a later release may build other trees.
+ */
+class StoredReleaseIT {
+    private static final List<String> BOTH_FILES = List.of("kept.csv", "removed.csv");
+    private static final List<String> KEPT_FILE = List.of("kept.csv");
+
+    @TempDir
+    Path directory;
+
+    private String endpoints;
+
+    static Stream<Path> listArchives() throws IOException {
+        return DurableFiles.listDirectory(Path.of("src/test/releases").toAbsolutePath()).stream()
+                .filter(file -> file.toString().endsWith(".tar.gz"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void localIndexAnswers(Path archive) throws Exception {
+        unpackArchive(archive);
+
+        assertThat(CommandResult.runInProcess("local", "query", directory.resolve("index"), "--file", getQueryFile())
+                        .parseHits())
+                .isEqualTo(scanFiles(BOTH_FILES));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void clusterAnswersVerifiesAndBuilds(Path archive) throws Exception {
+        unpackArchive(archive);
+        Path cluster = directory.resolve("cluster");
+        assignFreePorts(cluster);
+        Launcher launcher = Launcher.create(directory);
+        try {
+            JsonNode status = launcher.runCommand("cluster", "start", "--directory", cluster, "--json")
+                    .parseJson();
+            endpoints = String.join(
+                    ",",
+                    status.get("endpoints")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .toList());
+
+            assertThat(fetchJson("dataset", "list").findValuesAsString("name"))
+                    .containsExactlyInAnyOrder("in-snapshot", "in-snapshot-scheduled", "in-log", "in-log-scheduled");
+            checkDataset("in-snapshot");
+            checkDataset("in-log");
+        } finally {
+            launcher.runCommand("cluster", "stop", "--directory", cluster);
+        }
+    }
+
+    private void checkDataset(String dataset) {
+        checkVersion(dataset, 1, BOTH_FILES);
+        checkVersion(dataset, 2, KEPT_FILE);
+        checkVersion(dataset, 3, BOTH_FILES);
+        assertThat(fetchJson("schedule", "status", dataset + "-scheduled")
+                        .get("time_zone")
+                        .asString())
+                .isEqualTo("Europe/Berlin");
+        assertThat(fetchJson("build", "submit", dataset, "--leaf-size", 32, "--idempotency-key", dataset)
+                        .get("version")
+                        .asLong())
+                .as("the version of the build with the stored idempotency key")
+                .isEqualTo(1);
+
+        assertThat(fetchJson("build", "submit", dataset, "--wait")
+                        .get("version")
+                        .asLong())
+                .isEqualTo(4);
+        checkVersion(dataset, 4, KEPT_FILE);
+    }
+
+    private void checkVersion(String dataset, long version, List<String> inputFiles) {
+        JsonNode report = fetchJson("verify", dataset, "--version", version);
+        assertThat(report.get("valid").asBoolean()).as("%s", report).isTrue();
+        assertThat(report.get("damaged_replicas")).isEmpty();
+
+        CommandResult answers = runApiCommand("query", dataset, "--file", getQueryFile(), "--version", version);
+        assertThat(answers.parseHits()).isEqualTo(scanFiles(inputFiles));
+        answers.out()
+                .lines()
+                .map(ApiJson.MAPPER::readTree)
+                .forEach(answer -> assertThat(answer.get("labels").valueStream().map(JsonNode::asString))
+                        .isNotEmpty()
+                        .containsExactlyElementsOf(answer.get("ids")
+                                .valueStream()
+                                .map(id -> "row-é" + id)
+                                .toList()));
+    }
+
+    private List<String> scanFiles(List<String> names) {
+        return CommandResult.runInProcess(Stream.concat(
+                                Stream.of("local", "scan", "--file", getQueryFile(), "--ignore-column=name"),
+                                names.stream().map(directory::resolve))
+                        .toArray())
+                .parseHits();
+    }
+
+    private JsonNode fetchJson(Object... arguments) {
+        return runApiCommand(
+                        Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray())
+                .parseJson();
+    }
+
+    private CommandResult runApiCommand(Object... arguments) {
+        return CommandResult.runInProcess(Stream.concat(Stream.of(arguments), Stream.of("--endpoint", endpoints))
+                .toArray());
+    }
+
+    private Path getQueryFile() {
+        return directory.resolve("queries.jsonl");
+    }
+
+    private void unpackArchive(Path archive) throws Exception {
+        new Launcher(Path.of("tar"), directory, Map.of())
+                .runCommand("-xzf", archive)
+                .assertSuccess();
+    }
+
+    private static void assignFreePorts(Path cluster) throws IOException {
+        List<NodeConfiguration> nodes = ClusterConfiguration.read(cluster).nodes();
+        int port = FreePorts.findFreeRange(nodes.size() * NodeAddress.PORT_COUNT);
+        for (NodeConfiguration node : nodes) {
+            ClusterInitializer.replaceNode(cluster, node.name(), new NodeAddress(node.host(), port, node.zone()));
+            port += NodeAddress.PORT_COUNT;
+        }
+    }
+}
