@@ -12,6 +12,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [data-movement](data-movement.md) | A pulled, direct shuffle and copied replicas |
 | | [stragglers](stragglers.md) | Hedging, speculation and avoiding slow workers |
 | | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |
+| | [direct-io](direct-io.md) | Bypassing the page cache, and a heap that never grows |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |

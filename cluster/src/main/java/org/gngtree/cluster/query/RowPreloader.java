@@ -20,7 +20,7 @@ import org.gngtree.core.data.ByteSource;
  */
 final class RowPreloader {
     /** The heap takes half of the machine's memory, and about this multiple of it is left for the page cache. */
-    private static final double CACHE_BYTES_PER_HEAP_BYTE = 0.65;
+    private static final double CACHE_BYTES_PER_HEAP_BYTE = 0.5;
 
     /** One unit of background work, after which build tasks and large queries get their turn. */
     private static final int STEP_BYTES = 32 << 20;
