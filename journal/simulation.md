@@ -108,11 +108,11 @@ idempotency key, which the Java client generates per logical call; the simulated
 A model that wrote neither the system nor the change reviewed commit `e8ff8ac`. **The fix is right, and the test is as
 strict as before.** No check, limit, fault or seed changed. Only the client can tell that two attempts on different nodes
 are one call, and the API's retry rule now asks for the key, so the simulated client does what a real one does. The
-catalog never forgets a key, so an attempt may be arbitrarily late.
+catalog then kept every key, and now keeps each for seven days, which exceeds any delay of an attempt.
 
 | Finding | Consequence |
 |---|---|
 | A node that receives a key no longer draws two random numbers for its own, so seed 4329 need not reach the same interleaving. Its passing does not show the fix, and no test repeated the late attempt through the API. | The extended real-process workload repeats the request that set the schedule after the acknowledged deletion. The planted bug `schedule-key-ignored` reverts the fix. |
-| Removing a file had the same defect. A late attempt removed file 1 of a later dataset with the same name (reproduced on a loopback cluster). | Reported as a system bug. |
-| A key that was reused with another retention or cron expression got 200 and had no effect, where the API promises 409 (reproduced). | Reported as a system bug. |
+| Removing a file had the same defect. A late attempt removed file 1 of a later dataset with the same name (reproduced on a loopback cluster). | Fixed in `a582105`: a namesake continues the file ids. |
+| A key that was reused with another retention or cron expression got 200 and had no effect, where the API promises 409 (reproduced). | Fixed in `a582105`. |
 | The simulated clients still send no key for retention and draining. | Not weaker: a late attempt can only fail a seed. If one does, give them keys. |
