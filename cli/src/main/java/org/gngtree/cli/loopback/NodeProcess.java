@@ -30,7 +30,7 @@ final class NodeProcess {
 
     private static final String JAVA_OPTIONS_VARIABLE = "GNGTREE_JAVA_OPTIONS";
     private static final String DATA_DIRECTORY_OPTION = "--data-directory";
-    private static final int LOG_TAIL_BYTES = 4096;
+    private static final int LOG_TAIL_BYTES = 16 << 10;
 
     /** Leaves the terminal's session, so that the node outlives the shell. Both programs keep the process id. */
     private static final String DETACH_SCRIPT = "command -v setsid >/dev/null && exec setsid \"$@\"; exec nohup \"$@\"";
@@ -109,11 +109,12 @@ final class NodeProcess {
         return process;
     }
 
+    /** Skips the frames of a stack trace, so that the line names its root cause. */
     String readLastLogLine() throws IOException {
         try (InputStream log = Files.newInputStream(getLogFile())) {
             log.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
             String tail = new String(log.readNBytes(LOG_TAIL_BYTES), StandardCharsets.UTF_8).strip();
-            return tail.substring(tail.lastIndexOf('\n') + 1);
+            return tail.lines().filter(line -> !line.startsWith("\t")).reduce("", (_, line) -> line);
         }
     }
 
