@@ -12,23 +12,30 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportSession;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads the chunks of an open import, up to four at a time, each through another endpoint if there are several.
+ * Uploads the chunks of an open import, four to sixteen at a time, each through another endpoint if there are several.
  * Closing it cancels the uploads and leaves the import open. Not thread-safe.
  */
 public final class ChunkUploader implements AutoCloseable {
-    private static final int PARALLEL_UPLOAD_COUNT = 4;
+    private static final int MIN_UPLOAD_COUNT = 4;
+    private static final int MAX_UPLOAD_COUNT = 16;
 
     private final long importId;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final BlockingQueue<ClusterApi> idleClients = new ArrayBlockingQueue<>(PARALLEL_UPLOAD_COUNT);
+    private final BlockingQueue<ClusterApi> idleClients = new ArrayBlockingQueue<>(MAX_UPLOAD_COUNT);
     private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
 
     public ChunkUploader(GngTreeClient client, long importId) {
         this.importId = importId;
-        for (int index = 0; index < PARALLEL_UPLOAD_COUNT; index++) {
+        // An endpoint sends each chunk on to its replicas, so the rate grows with the endpoints. Chunks take at most a
+        // quarter of the heap.
+        long affordableCount = Runtime.getRuntime().maxMemory() / 4 / ImportSession.MAX_CHUNK_BYTES;
+        int uploadCount =
+                Math.clamp(Math.min(client.getEndpointCount(), affordableCount), MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
+        for (int index = 0; index < uploadCount; index++) {
             idleClients.add(client.withFirstEndpoint(index));
         }
     }

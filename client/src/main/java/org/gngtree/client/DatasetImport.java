@@ -13,7 +13,7 @@ import org.gngtree.api.ImportSession;
  * Streams rows into a dataset: all of them at {@link #commitRows}, or none. Closing an uncommitted import aborts it.
  * Not thread-safe.
  *
- * <p>Up to four chunks of at most 32 MiB are uploaded at a time, each through another endpoint if there are several.
+ * <p>Four to sixteen chunks of at most 32 MiB are uploaded at a time, each through another endpoint if there are several.
  *
  * {@snippet :
  * try (DatasetImport rows = DatasetImport.begin(client, "prints", new ImportRequest(64, rowCount))) {

@@ -41,6 +41,10 @@ final class FailoverCaller {
         this.clusterReached = clusterReached;
     }
 
+    int getEndpointCount() {
+        return options.endpoints().size();
+    }
+
     FailoverCaller withFirstEndpoint(int endpointIndex) {
         return new FailoverCaller(
                 options,

@@ -73,6 +73,10 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
         return new GngTreeClient(sender, caller.withFirstEndpoint(endpointIndex));
     }
 
+    int getEndpointCount() {
+        return caller.getEndpointCount();
+    }
+
     @Override
     public ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey) {
         ApiCall call = createDatasetCall("POST", dataset, "/imports").withJson(request);

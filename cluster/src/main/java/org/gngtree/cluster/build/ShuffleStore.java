@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * at any input size. Under the push plan, one more file holds the segments that have arrived in advance.
  */
 final class ShuffleStore {
-    private static final Duration MAX_SORT_WAIT = Duration.ofSeconds(2);
+    private static final Duration MAX_SORT_WAIT = Duration.ofSeconds(5);
 
     private final NodeContext node;
     private final Workspace workspace;
@@ -109,8 +109,7 @@ final class ShuffleStore {
 
     /**
      * Returns a bulk message with a count and the segments of {@code shard} from that many of the first {@code
-     * partitions}. It ends with the segment that exceeds the transfer size, or before a partition that is still being
-     * sorted. A count of 0 thus tells the caller that this worker is sorting, and has not stalled.
+     * partitions}. It ends with the segment that exceeds the transfer size. A count of 0 tells the caller that this worker is still sorting, and has not stalled.
      */
     ByteBuffer readShard(BuildJob job, int levelCount, List<Integer> partitions, int shard) {
         planRuns(partitions);
@@ -118,13 +117,15 @@ final class ShuffleStore {
         List<CompletableFuture<StoredRun>> futures = requestedRuns.stream()
                 .map(run -> startRun(job, levelCount, run))
                 .toList();
-        node.tasks().awaitDone(futures.getFirst(), MAX_SORT_WAIT);
+        // Serving the runs that are ready would take the processor from the sort, for which every builder waits.
+        boolean isSorted = node.tasks()
+                .awaitDone(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)), MAX_SORT_WAIT);
         Map<Run, List<SegmentFile.Location>> locationsByRun = new LinkedHashMap<>();
         int count = 0;
         int size = Integer.BYTES;
         for (;
-                count < partitions.size()
-                        && futures.get(count).isDone()
+                isSorted
+                        && count < partitions.size()
                         && (count == 0 || size < node.settings().transferBytes());
                 count++) {
             List<Integer> members = requestedRuns.get(count).partitions();

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -22,13 +22,13 @@ public final class Memoizer<K, V> {
         return findOrStart(key, scheduler::startThread, computation);
     }
 
-    private CompletableFuture<V> findOrStart(K key, Executor executor, Supplier<V> computation) {
+    private CompletableFuture<V> findOrStart(K key, Consumer<Runnable> runner, Supplier<V> computation) {
         CompletableFuture<V> created = new CompletableFuture<>();
         CompletableFuture<V> existing = futures.putIfAbsent(key, created);
         if (existing != null) {
             return existing;
         }
-        executor.execute(() -> {
+        runner.accept(() -> {
             Tasks.completeFrom(created, computation);
             if (created.isCompletedExceptionally()) {
                 futures.remove(key, created);
