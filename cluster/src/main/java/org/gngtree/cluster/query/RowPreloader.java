@@ -19,7 +19,7 @@ import org.gngtree.core.data.ByteSource;
  * touch so few rows that they would take hours to fill it. Used by one thread.
  */
 final class RowPreloader {
-    /** The heap takes half of the machine's memory, and about this multiple of it is left for the page cache. */
+    /** The heap takes 55% of the machine's memory, and about this multiple of it is left for the page cache. */
     private static final double CACHE_BYTES_PER_HEAP_BYTE = 0.5;
 
     /** One unit of background work, after which build tasks and large queries get their turn. */

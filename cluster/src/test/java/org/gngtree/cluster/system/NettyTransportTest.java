@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.runtime.Transport.Lane;
 import org.junit.jupiter.api.AfterEach;
@@ -87,6 +89,30 @@ class NettyTransportTest {
         }
 
         assertThat(received.join()).isEqualTo("größe[1, 2, 3]");
+    }
+
+    /** The raw peer sends requests and reads no reply, so the replies pile up until it closes its socket. */
+    @Test
+    void producesNoBulkReplyWhileTheSendQueuesAreFull() throws IOException {
+        Node server = startNode(
+                LONG_TIMEOUT, (_, _) -> CompletableFuture.completedFuture(new byte[Transport.MAX_MESSAGE_BYTES]));
+        DataOutputStream output = connectRawPeer(server);
+        writeHeader(output, Frame.Type.REQUEST, "read", 0);
+        while (server.transport().getQueuedBytes(Lane.BULK) < Transport.MAX_MESSAGE_BYTES) {
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            Tasks tasks = new Tasks(scheduler);
+            Rpc rpc = new Rpc(server.address(), server.transport(), tasks);
+            CompletableFuture<Long> queuedBytes = tasks.forkTask(
+                    () -> rpc.produceBulkReply(() -> server.transport().getQueuedBytes(Lane.BULK)));
+            assertThat(tasks.awaitDone(queuedBytes, Duration.ofMillis(300))).isFalse();
+
+            output.close();
+
+            assertThat(queuedBytes.join()).isZero();
+        }
     }
 
     @Test
