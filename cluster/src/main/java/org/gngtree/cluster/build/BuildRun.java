@@ -47,7 +47,7 @@ final class BuildRun {
     private final FinishedShards finishedShards;
     private final SortedMap<Integer, ShardBuilder.Result> shards;
     private @Nullable UpperTree upperTree;
-    private @Nullable CompletableFuture<Long> inputChecksum;
+    private @Nullable Long inputChecksum;
 
     BuildRun(
             BuildServices services,
@@ -70,18 +70,15 @@ final class BuildRun {
             UpperTree tree = growUpperTree();
             ShardPlan plan = ShardPlan.pack(tree, getBuild().subtreeRowLimit());
             workspace.getValues().publishPlan(tree, plan);
-            if (inputChecksum == null || inputChecksum.isCompletedExceptionally()) {
+            if (inputChecksum == null) {
                 progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
-                inputChecksum = startSorting(tree, plan);
+                inputChecksum = sortPartitions(tree, plan);
             }
-            CompletableFuture<Long> sorting = inputChecksum;
-            if (isPushed()) {
-                Tasks.joinUnwrapped(sorting);
-            }
+            long expectedChecksum = inputChecksum;
             do {
-                buildMissingShards(tree, plan, sorting);
+                buildMissingShards(tree, plan);
                 finishedShards.awaitRestorations();
-            } while (shards.size() < plan.getShardCount() || !tryPublishVersion(tree, Tasks.joinUnwrapped(sorting)));
+            } while (shards.size() < plan.getShardCount() || !tryPublishVersion(tree, expectedChecksum));
         }
         progress.advanceTo(ProgressReporter.Phase.ACTIVATE, 0);
         // The nodes discard their counters once the build is final, so they are read first.
@@ -100,14 +97,17 @@ final class BuildRun {
         leadership.commitCommand(new BuildCommands.FinishBuild(job.buildId(), BuildState.COMMITTED, outcome));
     }
 
-    /** Starts to sort all partitions by shard, which yields the input's checksum. Pulls need not wait for the slowest worker. */
-    private CompletableFuture<Long> startSorting(UpperTree tree, ShardPlan plan) {
+    /**
+     * Sorts all partitions by shard, and returns the input's checksum. No pull starts earlier, because hundreds of waiting
+     * calls delay the slowest sort; see journal/stragglers.md.
+     */
+    private long sortPartitions(UpperTree tree, ShardPlan plan) {
         if (plan.getShardCount() == 0) {
-            return CompletableFuture.completedFuture(0L);
+            return 0;
         }
-        PartitionTask.SortByShard task =
-                new PartitionTask.SortByShard(tree.getLevels().size(), isPushed() ? planBuilders(plan) : List.of());
-        return node.tasks().forkTask(() -> services.reduceTree.reduceAll(workspace, job, task));
+        List<String> pushTargets = isPushed() ? planBuilders(plan) : List.of();
+        return services.reduceTree.reduceAll(
+                workspace, job, new PartitionTask.SortByShard(tree.getLevels().size(), pushTargets));
     }
 
     private boolean isPushed() {
@@ -192,7 +192,7 @@ final class BuildRun {
                 }));
     }
 
-    private void buildMissingShards(UpperTree tree, ShardPlan plan, CompletableFuture<Long> sorting) {
+    private void buildMissingShards(UpperTree tree, ShardPlan plan) {
         checkActive();
         finishedShards.awaitRestorations();
 
@@ -205,6 +205,7 @@ final class BuildRun {
         }
         Runnable reportProgress =
                 () -> progress.advanceTo(ProgressReporter.Phase.SHARDS, (double) shards.size() / plan.getShardCount());
+        reportProgress.run();
         TaskDispatcher<ShardBuilder.Result> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ !isPushed(),
@@ -215,10 +216,7 @@ final class BuildRun {
                 });
         dispatcher.runTasks(missingIndexes, plan::getRowCount, () -> {
             checkActive();
-            if (sorting.isDone()) {
-                Tasks.joinUnwrapped(sorting);
-                reportProgress.run();
-            }
+
             finishedShards.replaceSilentReplicas();
         });
     }

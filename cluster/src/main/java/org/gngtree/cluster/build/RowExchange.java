@@ -109,14 +109,9 @@ final class RowExchange {
 
     /** Adds the rows of a shard to {@code collector}. */
     void pullShard(Workspace workspace, BuildJob job, int levelCount, int shardIndex, RowSegments.Collector collector) {
-        List<Integer> partitions;
-        if (workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH) {
-            partitions = RowPush.readInbox(node, workspace, shardIndex, collector);
-        } else {
-            // Every builder waits for this worker's sort, which a pull would delay.
-            workspace.getShuffleStore().sortOwnPartitions(job, levelCount);
-            partitions = workspace.listPartitionIndexes();
-        }
+        List<Integer> partitions = workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH
+                ? RowPush.readInbox(node, workspace, shardIndex, collector)
+                : workspace.listPartitionIndexes();
         PullRequest request = new PullRequest(job, levelCount, partitions, new int[] {shardIndex}, isTwoHop(workspace));
         pullRows(workspace, PULL_SHARD, request, collector::addSegments);
     }

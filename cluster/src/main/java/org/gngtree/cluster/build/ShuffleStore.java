@@ -41,7 +41,7 @@ final class ShuffleStore {
     private final Map<Integer, Run> runs = new HashMap<>();
 
     private final Memoizer<Run, StoredRun> storedRuns = new Memoizer<>();
-    private final Memoizer<Boolean, Boolean> ownSort = new Memoizer<>();
+
     private final Memoizer<Boolean, SegmentFile> inbox = new Memoizer<>();
     private final Map<InboxKey, SegmentFile.Location> inboxLocations = new ConcurrentHashMap<>();
     private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
@@ -52,11 +52,13 @@ final class ShuffleStore {
         this.sortPermits = new Semaphore(node.getTaskSlotCount(), true);
     }
 
-    /**
-     * Divides those of {@code partitions} that have no run among new runs, in turns, so that neighbours sort in parallel.
-     * Once this worker builds shards, it has memory only for runs of one partition.
-     */
-    synchronized void planRuns(List<Integer> partitions) {
+    /** Plans runs of about a shard's size for those of {@code partitions} that have none. */
+    void planRuns(List<Integer> partitions) {
+        planRuns(partitions, node.settings().maxSubtreeBytes());
+    }
+
+    /** Divides the unplanned partitions among new runs in turns, so that neighbours sort in parallel. */
+    private synchronized void planRuns(List<Integer> partitions, long maxRunBytes) {
         List<Integer> unplanned =
                 partitions.stream().filter(index -> !runs.containsKey(index)).toList();
         if (unplanned.isEmpty()) {
@@ -67,12 +69,7 @@ final class ShuffleStore {
                         workspace.getPartitionState(index).getPartition().rowCount())
                 .max()
                 .orElseThrow();
-        long maxMemberCount = ownSort.findValue(true).isPresent()
-                ? 1
-                : Math.max(
-                        1,
-                        node.settings().maxSubtreeBytes()
-                                / ((long) maxRowCount * workspace.getDimension() * Float.BYTES));
+        long maxMemberCount = Math.max(1, maxRunBytes / ((long) maxRowCount * workspace.getDimension() * Float.BYTES));
         int runCount = Math.clamp(
                 node.getTaskSlotCount(), (int) Math.ceilDiv(unplanned.size(), maxMemberCount), unplanned.size());
         for (int first = 0; first < runCount; first++) {
@@ -90,29 +87,14 @@ final class ShuffleStore {
                 .rowChecksums()[run.partitions().indexOf(partitionIndex)];
     }
 
-    /** Sorts the partitions that others pull from this worker, on the first call. After a failure they use other replicas. */
-    void sortOwnPartitions(BuildJob job, int levelCount) {
-        ownSort.getValue(true, () -> {
-            List<Integer> partitions = workspace.listPartitionIndexes().stream()
-                    .filter(index -> workspace.orderReplicas(index).indexOf(node.getName()) == 0)
-                    .toList();
-            planRuns(partitions);
-            return Tasks.tryAction(
-                    "Sorting partitions",
-                    () -> node.tasks()
-                            .mapParallel(
-                                    partitions,
-                                    node.getTaskSlotCount(),
-                                    index -> sortPartition(job, levelCount, index)));
-        });
-    }
-
     /**
      * Returns a bulk message with a count and the segments of {@code shard} from that many of the first {@code
      * partitions}. It ends with the segment that exceeds the transfer size. A count of 0 tells the caller that this worker is still sorting, and has not stalled.
      */
     ByteBuffer readShard(BuildJob job, int levelCount, List<Integer> partitions, int shard) {
-        planRuns(partitions);
+        // Partitions without a run come from a failed worker. Beside its shards, this one has memory to sort them
+        // singly.
+        planRuns(partitions, 0);
         List<Run> requestedRuns = partitions.stream().map(this::getRun).toList();
         List<CompletableFuture<StoredRun>> futures = requestedRuns.stream()
                 .map(run -> startRun(job, levelCount, run))
