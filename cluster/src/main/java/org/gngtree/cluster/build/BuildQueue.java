@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
@@ -115,7 +116,12 @@ public final class BuildQueue {
                 node.settings(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension(),
-                node.peers().listAvailableWorkers().size());
+                node.peers().listAvailableWorkers().size(),
+                catalog.members().values().stream()
+                        .filter(Member::acceptsData)
+                        .mapToInt(Member::taskSlotCount)
+                        .min()
+                        .orElse(1));
         leadership.commitCommand(new BuildCommands.StartBuild(build.id(), Math.max(limit, specification.leafSize())));
     }
 

@@ -4,7 +4,9 @@ import org.gngtree.cluster.config.ClusterSettings;
 
 /** The size estimates and limits of a build. None of them affects the tree. */
 final class BuildSizing {
-    private static final int SHARDS_PER_WORKER = 8;
+    private static final int MIN_SHARDS_PER_WORKER = 8;
+    /** One thread writes a shard, so a large worker needs at least one for each of its task slots. */
+    private static final int SHARDS_PER_TASK_SLOT = 2;
     /** Smaller subtrees make the upper tree, which every node receives, large in relation to a worker's rows. */
     private static final int PREFERRED_MIN_SUBTREE_ROW_COUNT = 100_000;
     /** The id, the checksum and the share of the tree that accompany a row. */
@@ -12,12 +14,27 @@ final class BuildSizing {
 
     private BuildSizing() {}
 
-    /** Returns the largest subtree that one worker builds, which is also the target size of a shard. */
-    static long chooseSubtreeRowLimit(ClusterSettings settings, long rowCount, int dimension, int workerCount) {
-        long share = Math.ceilDiv(rowCount, Math.max(workerCount, settings.initialWorkerCount()));
-        long balancedLimit = Math.max(share / SHARDS_PER_WORKER, Math.min(share / 2, PREFERRED_MIN_SUBTREE_ROW_COUNT));
-        return Math.max(
-                1, Math.min(balancedLimit, settings.maxSubtreeBytes() / (Long.BYTES + (long) dimension * Float.BYTES)));
+    /**
+     * Returns the largest subtree that one worker builds, which is also the target size of a shard.
+     *
+     * @param taskSlotCount the task slots of the smallest worker
+     */
+    static long chooseSubtreeRowLimit(
+            ClusterSettings settings, long rowCount, int dimension, int workerCount, int taskSlotCount) {
+        long share = computeShare(settings, rowCount, workerCount);
+        int shardCount = Math.max(MIN_SHARDS_PER_WORKER, SHARDS_PER_TASK_SLOT * taskSlotCount);
+        long balancedLimit = Math.max(share / shardCount, Math.min(share / 2, PREFERRED_MIN_SUBTREE_ROW_COUNT));
+        return Math.max(1, Math.min(balancedLimit, settings.maxSubtreeBytes() / estimateRowBytes(1, dimension)));
+    }
+
+    /** Returns whether a worker can keep its share of the input on the heap. See journal/worker-scale.md. */
+    static boolean fitsInMemory(ClusterSettings settings, long rowCount, int dimension, int workerCount) {
+        return estimateRowBytes(computeShare(settings, rowCount, workerCount), dimension) <= settings.memoryBytes() / 6;
+    }
+
+    /** Returns the size of rows and their ids in memory. */
+    static long estimateRowBytes(long rowCount, int dimension) {
+        return rowCount * (Long.BYTES + (long) dimension * Float.BYTES);
     }
 
     static long estimateShardBytes(long rowCount, int dimension) {
@@ -27,5 +44,9 @@ final class BuildSizing {
     /** Returns the disk space that a build needs in the whole cluster: the replicas and the shuffle files. */
     static long estimateDiskBytes(long rowCount, int dimension, int replicaCount) {
         return estimateShardBytes(rowCount, dimension) * (replicaCount + 1);
+    }
+
+    private static long computeShare(ClusterSettings settings, long rowCount, int workerCount) {
+        return Math.ceilDiv(rowCount, Math.max(workerCount, settings.initialWorkerCount()));
     }
 }

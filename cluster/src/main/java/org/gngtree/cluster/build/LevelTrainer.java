@@ -153,7 +153,7 @@ final class LevelTrainer {
     private static long estimateSampleBytes(UpperTree tree, int label) {
         long rowCount =
                 SampleSelector.of(tree.getParameters(), tree.getSpec(label)).getExpectedRowCount();
-        return rowCount * (Long.BYTES + (long) tree.getDimension() * Float.BYTES);
+        return BuildSizing.estimateRowBytes(rowCount, tree.getDimension());
     }
 
     private byte[][] trainLocally(Workspace workspace, TrainRequest request) {

@@ -5,17 +5,20 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.core.tree.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What this worker has derived from one partition: the label of each row, and the training sample of the next level.
  *
- * <p>Both are caches under the build's memory budget. Whatever is missing is recomputed from the chunk, which is how a
- * replica takes over the partition of a failed worker.
+ * <p>Both are caches under the build's memory budget. So are the rows of a <i>resident</i> partition, which is read from
+ * disk only once. Whatever is missing is recomputed from the chunk, which is how a replica takes over the partition of
+ * a failed worker.
  */
 final class PartitionState {
     /** A block is read whole if at least one in this many of its rows is sampled. */
@@ -28,6 +31,10 @@ final class PartitionState {
     private final CacheSlot<int[]> labelSlot = new CacheSlot<>();
     private final CacheSlot<Candidates> candidateSlot = new CacheSlot<>();
     private final CacheSlot<Map<Integer, RowBlock>> sampleSlot = new CacheSlot<>();
+    /** Null until the first read decides it. */
+    private @Nullable Boolean isResident;
+
+    private @Nullable LoadedRows residentRows;
 
     PartitionState(Workspace workspace, Partition partition) {
         this.workspace = workspace;
@@ -40,6 +47,34 @@ final class PartitionState {
 
     <T> T readRows(ChunkReader.Action<T> action) {
         return ChunkReader.readChunk(workspace.getStore(), partition.chunk(), workspace.getDimension(), action);
+    }
+
+    /** Returns whether memory is reserved for the rows. */
+    synchronized boolean isResident() {
+        if (isResident == null) {
+            isResident = workspace.reserveResidentRows(partition.rowCount());
+        }
+        return isResident;
+    }
+
+    /** Returns all rows, which the caller must not modify. */
+    LoadedRows loadRows(ChunkReader reader) throws IOException {
+        synchronized (this) {
+            if (residentRows != null) {
+                return residentRows;
+            }
+        }
+        RowBlock rows = new RowBlock(workspace.getDimension(), partition.rowCount());
+        AtomicLong checksum = new AtomicLong();
+        reader.forEachBlock(partition.firstRow(), partition.rowCount(), block -> {
+            checksum.addAndGet(RowChecksum.sumRows(block));
+            rows.addRows(block);
+        });
+        LoadedRows loaded = new LoadedRows(rows, checksum.get());
+        synchronized (this) {
+            residentRows = isResident() ? loaded : null;
+        }
+        return loaded;
     }
 
     /** Returns the label of each row after {@code levelCount} levels. The caller must not modify the array. */
@@ -95,20 +130,37 @@ final class PartitionState {
         });
     }
 
-    /** Frees the caches. */
+    /** Frees the caches. The memory of resident rows stays reserved, for their sorted copy. */
     void clearCaches() {
+        synchronized (this) {
+            isResident = false;
+            residentRows = null;
+        }
         labelSlot.clearValue();
         candidateSlot.clearValue();
         sampleSlot.clearValue();
     }
 
+    private BlockSource createBlockSource(ChunkReader reader) throws IOException {
+        if (!isResident()) {
+            return (start, rowCount) -> reader.readBlock(partition.firstRow() + start, rowCount);
+        }
+        float[] values = loadRows(reader).rows().getValues();
+        int dimension = workspace.getDimension();
+        return (start, rowCount) -> RowBlock.wrap(
+                dimension,
+                partition.getFirstId() + start,
+                Arrays.copyOfRange(values, start * dimension, (start + rowCount) * dimension));
+    }
+
     private int[] advanceLabels(int[] labels, List<Level> levels, @Nullable Candidates candidates) {
         return readRows(reader -> {
+            BlockSource source = createBlockSource(reader);
             int blockRowCount = reader.getBlockRowCount(levels.getLast().getPreferredRowCount());
             for (int start = 0; start < labels.length; start += blockRowCount) {
                 int[] blockLabels = Arrays.copyOfRange(labels, start, Math.min(labels.length, start + blockRowCount));
                 if (Arrays.stream(blockLabels).anyMatch(levels.getFirst()::splitsLabel)) {
-                    RowBlock block = reader.readBlock(partition.firstRow() + start, blockLabels.length);
+                    RowBlock block = source.readBlock(start, blockLabels.length);
                     levels.forEach(level -> level.advanceLabels(block, blockLabels));
                     System.arraycopy(blockLabels, 0, labels, start, blockLabels.length);
                     if (candidates != null) {
@@ -140,6 +192,7 @@ final class PartitionState {
     private Map<Integer, RowBlock> collectSample(ChunkReader reader, int[] labels, SampleSelectors selectors)
             throws IOException {
         Map<Integer, RowBlock> sample = new HashMap<>();
+        BlockSource source = createBlockSource(reader);
         int[] sampledRows = new int[Math.min(labels.length, reader.getBlockRowCount())];
         long firstId = partition.getFirstId();
         for (int start = 0; start < labels.length; start += sampledRows.length) {
@@ -151,17 +204,26 @@ final class PartitionState {
                 }
             }
             boolean isDense = sampledCount * DENSE_SAMPLE_RATIO >= end - start;
-            RowBlock block = isDense ? reader.readBlock(partition.firstRow() + start, end - start) : null;
+            RowBlock block = isDense ? source.readBlock(start, end - start) : null;
             for (int index = 0; index < sampledCount; index++) {
                 int row = sampledRows[index];
                 if (block != null) {
                     addToSample(sample, labels[row], block, row - start);
                 } else {
-                    addToSample(sample, labels[row], reader.readBlock(partition.firstRow() + row, 1), 0);
+                    addToSample(sample, labels[row], source.readBlock(row, 1), 0);
                 }
             }
         }
         return sample;
+    }
+
+    /** All rows of the partition, and their {@link RowChecksum} as they were read from the chunk. */
+    record LoadedRows(RowBlock rows, long checksum) {}
+
+    /** Returns rows by their index in the partition, in a block that the next call may overwrite. */
+    @FunctionalInterface
+    private interface BlockSource {
+        RowBlock readBlock(int start, int rowCount) throws IOException;
     }
 
     /** The rows of the partition that {@code selectors} contain. */

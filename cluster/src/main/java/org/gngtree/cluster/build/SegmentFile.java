@@ -9,29 +9,17 @@ import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.cluster.storage.TemporaryFile;
-import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 
 /** An append-only scratch file of {@link RowSegments}. The checksum of each segment stays in memory. Thread-safe. */
 final class SegmentFile implements AutoCloseable {
-    private final Scheduler scheduler;
-    private final TemporaryFile file;
-    private final ByteSource source;
+    private final ScratchSpace space;
     private final ReentrantLock appendLock = new ReentrantLock();
     private long size;
     private boolean hasFailed;
 
-    SegmentFile(Scheduler scheduler, BlobStore store, long expectedBytes) {
-        this.scheduler = scheduler;
-        this.file = store.createTemporaryFile(expectedBytes);
-        try {
-            this.source = scheduler.runWork(Scheduler.WorkClass.DISK, file::openSource);
-        } catch (RuntimeException error) {
-            file.close();
-            throw error;
-        }
+    SegmentFile(ScratchSpace space) {
+        this.space = space;
     }
 
     /** Appends the heap buffers that {@code segments} returns for the indexes below {@code segmentCount}. */
@@ -43,7 +31,7 @@ final class SegmentFile implements AutoCloseable {
             }
             Index index = new Index(this, size, new int[segmentCount + 1], new int[segmentCount]);
             hasFailed = true;
-            size += file.writeContents(workClass, output -> {
+            size += space.appendContents(workClass, output -> {
                 for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
                     ByteBuffer segment = segments.apply(segmentIndex);
                     output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
@@ -71,7 +59,7 @@ final class SegmentFile implements AutoCloseable {
             }
             long position = locations.get(start).position();
             int length = (int) (locations.get(end - 1).getEndPosition() - position);
-            source.readFully(position, destination.slice(destination.position(), length));
+            space.readFully(position, destination.slice(destination.position(), length));
             for (Location location : locations.subList(start, end)) {
                 if (computeChecksum(destination.slice(destination.position(), location.length()))
                         != location.checksum()) {
@@ -85,12 +73,7 @@ final class SegmentFile implements AutoCloseable {
 
     @Override
     public void close() {
-        try (file) {
-            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-                source.close();
-                return true;
-            });
-        }
+        space.close();
     }
 
     private static int computeChecksum(ByteBuffer segment) {

@@ -146,7 +146,7 @@ final class ShuffleStore {
                 .checkSpace(
                         contents.stream().mapToLong(segment -> segment.length).sum());
         SegmentFile file = inbox.getValue(true, () -> {
-            SegmentFile created = new SegmentFile(node.scheduler(), workspace.getStore(), 0);
+            SegmentFile created = new SegmentFile(new ScratchSpace.OnDisk(node.scheduler(), workspace.getStore(), 0));
             files.add(created);
             return created;
         });
@@ -187,18 +187,23 @@ final class ShuffleStore {
     }
 
     private StoredRun writeRun(Run run, SortedRows rows) {
-        long rowCount = run.partitions().stream()
-                .mapToLong(index ->
-                        workspace.getPartitionState(index).getPartition().rowCount())
+        List<PartitionState> states =
+                run.partitions().stream().map(workspace::getPartitionState).toList();
+        long rowCount = states.stream()
+                .mapToLong(state -> state.getPartition().rowCount())
                 .sum();
+        int dimension = workspace.getDimension();
+        // The segments of resident partitions take over the memory that was reserved for their rows.
         SegmentFile file = new SegmentFile(
-                node.scheduler(), workspace.getStore(), rowCount * workspace.getDimension() * Float.BYTES);
+                states.stream().allMatch(PartitionState::isResident)
+                        ? new ScratchSpace.OnHeap(node.scheduler(), BuildSizing.estimateShardBytes(rowCount, dimension))
+                        : new ScratchSpace.OnDisk(
+                                node.scheduler(), workspace.getStore(), rowCount * dimension * Float.BYTES));
         try {
             SegmentFile.Index index =
                     file.appendSegments(Scheduler.WorkClass.BACKGROUND, rows.getSegmentCount(), rows::encodeSegment);
             files.add(file);
-            run.partitions()
-                    .forEach(partition -> workspace.getPartitionState(partition).clearCaches());
+            states.forEach(PartitionState::clearCaches);
             return new StoredRun(index, rows.getRowChecksums());
         } catch (RuntimeException error) {
             file.close();

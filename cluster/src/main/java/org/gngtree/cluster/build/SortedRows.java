@@ -25,7 +25,7 @@ final class SortedRows {
         this.shardCount = shardMap.shardCount();
         this.encoder = new RowSegments.Encoder(dimension);
         for (int member = 0; member < members.size(); member++) {
-            readPartition(member, members.get(member), dimension, shardMap.shardByLabel());
+            readPartition(member, members.get(member), shardMap.shardByLabel());
         }
     }
 
@@ -56,14 +56,11 @@ final class SortedRows {
         return encoder.finishSegment();
     }
 
-    private void readPartition(int member, PartitionState state, int dimension, int[] shardByLabel) {
-        Partition partition = state.getPartition();
+    private void readPartition(int member, PartitionState state, int[] shardByLabel) {
         rowsByShard[member] = state.readRows(reader -> {
-            rows[member] = new RowBlock(dimension, partition.rowCount());
-            reader.forEachBlock(partition.firstRow(), partition.rowCount(), block -> {
-                rowChecksums[member] += RowChecksum.sumRows(block);
-                rows[member].addRows(block);
-            });
+            PartitionState.LoadedRows loaded = state.loadRows(reader);
+            rows[member] = loaded.rows();
+            rowChecksums[member] = loaded.checksum();
             int[] shards = Arrays.stream(labels.get(member))
                     .map(label -> shardByLabel[label])
                     .toArray();

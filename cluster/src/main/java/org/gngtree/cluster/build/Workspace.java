@@ -36,6 +36,7 @@ final class Workspace {
     private final ShuffleStore shuffleStore;
     private final AtomicBoolean isStarted = new AtomicBoolean();
     private volatile @Nullable Long sortingNanoTime;
+    private final boolean allowsResidentRows;
     private long cacheBytes;
 
     Workspace(NodeContext node, BlobStore store, Catalog catalog, long buildId) {
@@ -49,6 +50,13 @@ final class Workspace {
         this.values = new SharedValues(node);
         this.plan = specification.plan();
         this.shuffleStore = new ShuffleStore(node, this);
+        // One core is slower than its disk, and needs its heap for other things.
+        this.allowsResidentRows = node.scheduler().getCoreCount() > 1
+                && BuildSizing.fitsInMemory(
+                        node.settings(),
+                        specification.rowCount(),
+                        dimension,
+                        node.peers().listAvailableWorkers().size());
     }
 
     /** Returns true for the first call only. */
@@ -136,6 +144,14 @@ final class Workspace {
 
     ShuffleStore getShuffleStore() {
         return shuffleStore;
+    }
+
+    /** Reserves memory for {@code rowCount} input rows until the build ends, if that leaves room for labels and samples. */
+    synchronized boolean reserveResidentRows(int rowCount) {
+        long byteCount = BuildSizing.estimateRowBytes(rowCount, dimension);
+        return allowsResidentRows
+                && cacheBytes + byteCount <= node.settings().memoryBytes() / 5
+                && reserveCacheBytes(byteCount);
     }
 
     /** Adds {@code byteCount}, which may be negative, to the cached bytes unless that exceeds the budget. */
