@@ -13,6 +13,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [stragglers](stragglers.md) | Hedging, speculation and avoiding slow workers |
 | | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |
 | | [direct-io](direct-io.md) | Bypassing the page cache, and a heap that never grows |
+| | [worker-scale](worker-scale.md) | Ten times the rows on one core, and resident rows on 32 cores |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
