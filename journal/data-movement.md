@@ -26,7 +26,7 @@ machines with 40M `skewed` rows (10.24 GB) and no query load, three alternating 
 - **Push** fixes the builders in advance. Its shuffle cannot overlap with construction, and a shard that is duplicated or
   reassigned has to be pulled as well, which is the likely source of its extra bytes.
 - **Two hops** cut a worker's connections from 39 to 11 and cost 1.7 times the shuffle bytes. It is meant for 1,000
-  workers, where it has not been measured.
+  workers; see below.
 - **Building on each replica** was expected to save the bytes of codes and tree nodes. Once shards stored packed rows, a
   finished shard became smaller than its raw rows (218 against 268 bytes per row), and this plan lost its only advantage.
 
@@ -41,8 +41,32 @@ machines with 40M `skewed` rows (10.24 GB) and no query load, three alternating 
 | Manifest pieces forwarded as they arrive; connections opened during the first phase | Meant for hundreds of workers; no effect was measurable on 40 |
 | A 192 KiB send buffer per bulk connection | **Reverted.** Queries take 250 ms at the median during a build, and I guessed that they wait behind bulk data in the network. The median fell only from 247 to 224 ms, while the loaded build went from 115.4 to 129.7 s. The straggler threshold of [skew.md](skew.md) changed in the same run |
 
+## Two hops on 998 workers
+
+200M rows without queries, alternating:
+
+| Plan | Whole build, s | `scan` | `train` | `shards` | Shuffle, GB |
+|---|---|---|---|---|---|
+| Two hops | 26.5, 23.7 | 2.3, 1.9 | 7.7, 6.0 | 12.9, 12.2 | 88.8 |
+| Direct | 36.1, 26.9 | 8.4, 3.7 | 9.5, 7.9 | 13.4, 11.8 | 46.1 |
+
+**Two hops won both pairs, but not in the shuffle,** which took equally long. The direct plan contacts all peers during `scan`,
+and these machines delay the first packet to a peer that was idle for 30 s; it also makes 1,000 calls per sample. Direct
+stays the default: it wins on 40 workers, is expected to win at 2B rows, where bytes dominate, and meets the 45 s here. Choosing
+two hops automatically where a worker's segments are tiny would gain 3 to 10 s on this network, from two pairs of runs.
+
+## Sorted runs and packed rows
+
+| Change | Effect |
+|---|---|
+| Four partitions share a scratch file, ordered by shard | At 2B rows a worker serves 40,000 reads of 28 KB instead of 160,000 of 8 KB (calculated). Not timed alone |
+| 28-bit packing of the shuffle's values, and short ids and labels | 52.3 GB fell to 44.8 at 200M rows. Sorting went from 2.9 to 3.7 s per worker, and the bytes save about 2 s (calculated) |
+| [Direct I/O](direct-io.md) | The largest gain: 115 to 98 s |
+
+At 2B rows on 400 workers, 457 GB of shuffle and 893 GB of replicas crossed the network for 512 GB of input and four
+levels. In the `shards` phase the tunnels, TLS, the disk threads and the hypervisor took about 25 s of every 40, and construction 3.
+
 ## Untried
 
-- Packing the shuffle's rows. Coding the sign-and-exponent byte in 4 bits would save 12% of a third of the bytes (calculated).
-- Keeping the first shards' segments in memory. The `partition` phase writes 1.35 GB per worker at the disk's 200-300 MB/s.
-- Overlapping the upper levels' barriers, at which workers are idle about half of the time.
+- Overlapping the upper levels' barriers, at which workers are idle more than half of the time.
+- Reading the input through the page cache where a worker's memory can hold it, as for several workers on one large machine.

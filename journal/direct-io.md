@@ -54,5 +54,7 @@ and a worker now touches its whole heap when it starts.
   see [root-contention.md](root-contention.md).
 - A builder's thread waits for each write, so the background pool has one thread more than there are cores.
 - A worker takes some seconds longer to start. A file system without direct I/O gets buffered I/O.
+- Eight workers on one large machine with one disk rebuild 10M rows in 7.6 to 17.9 s, against the baseline's 5.7 to 8.2 s;
+  see [worker-scale.md](worker-scale.md).
 
 In return the page cache holds only the rows that queries read.

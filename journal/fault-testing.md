@@ -91,7 +91,7 @@ A profile attributes a quarter of that to generating the rows.
 
 The power-loss scenario once failed with no violation but 0 cases of `EXACT_LABELS`: the workload had removed its only
 labelled file before any build took it. That file is now never removed, and the scenario waits for one more commit after
-the restart. The minimum is unchanged.
+the restart. The minimum is unchanged. A second reader confirmed that the change removes no check and only adds cases.
 
 ## Not covered
 

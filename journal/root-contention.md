@@ -29,11 +29,26 @@ keeps exchanging, since no node then receives more than 8 messages per round at 
 I had expected the root's sample to be too large to gather. Capping a batch at 12,288 rows made it at most 26 MB, so the
 choice at the root hardly matters at this size.
 
-| Workers | Bytes per round of the root | |
-|---|---|---|
-| 40 | at most 0.7 MB in all, and 120 KB into any node | calculated |
-| 400 | at most 6.9 MB, and 120 KB | calculated |
-| 1,000 | at most 17 MB, and 120 KB | calculated |
+## Bytes per round
 
-The total counts one 15 KB reply per edge of the reduce tree; the frozen neurons travel down the same edges. At 200M rows
-on 40 workers, all training traffic was 418 MB, or 0.8% of the input (measured). Nothing was measured on more than 40 workers.
+Measured in whole builds: the `statistics` bytes between all nodes, divided by the root's 8 rounds.
+
+| Workers | Rows | Per round, MB | Calculated beforehand | Rounds 2 to 8, s each | All other training, GB |
+|--:|--:|--:|--:|--:|--:|
+| 40 | 200M | 0.5 | at most 0.7 | about 0.1 | 0.35 |
+| 400 | 2B | 4.5 | at most 6.9 | about 0.2 | 5.5 |
+| 998 | 200M | 9.5 | at most 17 | about 0.2 | 7.1 |
+
+That is about 10 KB per worker and round at every size, and no node receives more than 8 replies. The root is therefore no
+bottleneck. What grew instead is the broadcast of the levels below it. Every worker receives all their centres, so on 998
+workers that is 14% of the input's size, and the largest level takes 1 to 2 s to arrive, since a node forwards it only
+when it has all of it. Forwarding pieces as they arrive, as the manifest does, is untried.
+
+## One pass per level
+
+A level's sample depends on its children's row counts, which the census of the previous level yields. Collecting it was
+therefore a second pass, and with [direct I/O](direct-io.md) that pass read the device: 5.3 s per worker in `Train` on 40 workers.
+
+A larger tree node samples a smaller fraction of its rows, by the same hash. The census now keeps the sample that each
+child would have at the smallest size that is still split, 1.7% of the rows, and the real sample is a subset of it. A
+worker checks that inclusion, and reads the chunk if it fails. `Train` fell to 0.5 s, and the census did not grow measurably (4.5 and 4.9 s).

@@ -10,7 +10,7 @@ on 40 one-core machines with 200M `skewed` rows, one run each.
 | Mechanism | Covers | Trigger |
 |---|---|---|
 | `Scatter` repeats a call on the next replicas | A slow source of rows, statistics or hits | 4 times the median of the sibling calls, and at least 4 s in a build |
-| `TaskDispatcher` duplicates a task and gives away the worker's queue | A slow builder | Twice the median, scaled by the shard's size |
+| `TaskDispatcher` duplicates a task, and gives away the worker's queue if the duplicate wins | A slow builder | 1.5 times the median, scaled by the shard's size; 6 times while tasks are queued |
 | The leader tells all nodes to avoid a worker | A source that would delay every later pull | 3 lost races within 30 s |
 
 The third exists because a hedge is costly: the substitute must label and sort the straggler's partitions first. All
@@ -33,4 +33,43 @@ digest and no query error. The mean time in pulls doubled, from 45 to 86 s per w
 had to sort and serve their partitions. Replicas on silent workers are replaced during the phase, so the commit still took
 0.7 s; replacing them only at the commit, as the first version did, was not timed.
 
-A worker that is ten times slower has been tested for correctness in the simulation, but not timed.
+## A failure: killing 20 of 400 workers took down 371 more
+
+At `4f547d9` I killed 5% of the workers 15 s into the `shards` phase of a 2B build. About 80 s later the first survivor
+exited with `OutOfMemoryError`, and within four minutes nearly all had. Forty workers had never shown it, and the
+simulation models neither memory nor processor time. No heap dump survived; the chain below is inferred from the collector
+logs and the scratch files, which on many workers had grown to all three replicas of the input.
+
+1. A dead worker's peers sort its partitions, one after another, at the lowest priority.
+2. All 800 pulls wait for those peers, and hedge after 4 s. A hedge moves the peer's own partitions too, so more workers sort.
+3. When a sort ends, hundreds of replies are allocated at once, beside two shards of up to 256 MB and two runs of 128 MB.
+
+| Fix | Addresses |
+|---|---|
+| A source that is sorting says so, and no pull hedges for 12 s after such a reply | 2 |
+| Substitute partitions sort in parallel, as runs of one partition | 1, 3 |
+| No bulk reply is produced while 48 MB wait to be sent | 3 |
+| A shard is at most 1.25 times the target; the heap is 55% of the memory, and the shard cache 3/7 of it | 3 |
+
+They landed together. The same 20 workers were then killed at `ca1a990`: no other worker died, and the build took 142 s against 137.
+On 40 workers, killing 5 cost 1.26x, and slowing one with nine busy loops 1.19x; that worker was avoided and built nothing.
+
+## A failure: overlapping the first pulls with the slowest sorts
+
+The `partition` barrier waited 10 to 15 s for the slowest of 400 workers, against a median of 5. I let each worker start pulling when its own
+sort was done.
+
+| 2B rows, second build | Slowest sort, s | First pull ends, s after the phase began |
+|---|--:|--:|
+| Barrier (`4f547d9`) | 15.5 | 23 |
+| No barrier; finished runs are served at once (`21925fe`) | 33.4 | 36 |
+| No barrier; nothing is served until all runs are sorted (`ca1a990`) | 25.5 | 29 |
+
+A slow worker with 800 waiting calls handled 750 packets a second, which fits one heartbeat and acknowledgement per
+connection. The tunnel and the hypervisor took 1.6 s in 4.4, and the sort 1.2 s. The barrier is back.
+
+## Untried
+
+The slowest 2% of the machines are 2.5 to 3 times slower than the median, which is below the hedging threshold. They set
+each of the five barriers, about 20 s in all at 2B rows, and a tail of 12 s. Moving some of their partitions to faster replicas
+after the first level would shorten both, but all nodes have to learn that assignment.

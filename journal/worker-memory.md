@@ -42,4 +42,4 @@ full collection, and their peak resident size was 2.3 GB.
 
 ## Untried
 
-Direct I/O for replicas, which would stop 2 GB of writes from evicting the serving version's rows; codes off the heap.
+Codes off the heap. [direct-io.md](direct-io.md) later replaced the shrinking heap, and found collector settings that do matter.
