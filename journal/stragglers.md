@@ -68,6 +68,11 @@ sort was done.
 A slow worker with 800 waiting calls handled 750 packets a second, which fits one heartbeat and acknowledgement per
 connection. The tunnel and the hypervisor took 1.6 s in 4.4, and the sort 1.2 s. The barrier is back.
 
+The only run with the restored barrier was disturbed: two workers were down, and a third machine disappeared. Its slowest
+sort took 16.3 s, and the build 153.5 s. Some 700 pulls that began 90 to 110 s into the build took over 12 s, which I take to be that
+loss. At 130 s, 507 of 3,922 shards then got a duplicate. **Speculation seems to mistake a stall of the whole cluster for
+stragglers,** since it compares a task's age with the median of the whole phase. Comparing with recent tasks is untried.
+
 ## Untried
 
 The slowest 2% of the machines are 2.5 to 3 times slower than the median, which is below the hedging threshold. They set
