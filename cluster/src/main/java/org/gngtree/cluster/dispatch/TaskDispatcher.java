@@ -1,0 +1,296 @@
+package org.gngtree.cluster.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.runtime.Mailbox;
+import org.gngtree.cluster.runtime.Scheduler;
+
+/**
+ * Runs idempotent tasks that any worker can execute, with retries and speculation.
+ *
+ * <p>Tasks are queued from the heaviest down, each on the worker with the least weight so far. That keeps the tail short, and is repeatable, so a second dispatch finds the results that
+ * the workers remember. The tasks of an unavailable worker go to the others. A straggling task gets a duplicate, and the first result wins.
+ *
+ * @param <R> the result type
+ */
+public final class TaskDispatcher<R> {
+    private static final HedgePolicy SPECULATION = new HedgePolicy(Duration.ofSeconds(2), 1.5, Duration.ofMinutes(3));
+
+    /** Lengthens the delay while tasks are queued. A duplicate then adds load without ending the work sooner. */
+    private static final int EARLY_SPECULATION_FACTOR = 4;
+
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration WORKER_BACKOFF = Duration.ofSeconds(2);
+
+    /** A worker counts as lagging below this multiple of the mean started weight. */
+    private static final double LAGGING_WEIGHT_RATIO = 0.9;
+
+    private static final int MAX_FAILURE_COUNT = 5;
+    private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
+
+    /**
+     * The tasks that have a duplicate are limited to this fraction of all slots. When the whole cluster stalls, every running task
+     * exceeds the delay, and duplicating them all would only add load; see journal/stragglers.md.
+     */
+    private static final double MAX_DUPLICATED_SLOT_FRACTION = 0.1;
+
+    private static final int MIN_DUPLICATED_TASK_LIMIT = 4;
+
+    private final Scheduler scheduler;
+    private final Supplier<SequencedMap<String, Integer>> slotCountSupplier;
+    private final BiFunction<String, Integer, R> call;
+    private final BiConsumer<Integer, R> sink;
+    private final Mailbox mailbox;
+    private final TaskQueues queues;
+
+    /** In order of their first attempt. */
+    private final Set<Task> runningTasks = new LinkedHashSet<>();
+
+    private final List<Long> finishedNanos = new ArrayList<>();
+    private double meanTaskWeight;
+    private long totalStartedWeight;
+    private int unfinishedCount;
+
+    /**
+     * Creates a dispatcher for one use.
+     *
+     * @param allowsStealing whether an idle worker takes queued tasks from a busy one, which trades balance for speed
+     * @param call runs a task on a worker
+     * @param sink receives one result per task on the thread that calls {@link #runTasks}
+     */
+    public TaskDispatcher(
+            NodeContext node,
+            boolean allowsStealing,
+            BiFunction<String, Integer, R> call,
+            BiConsumer<Integer, R> sink) {
+        this(node.scheduler(), () -> listSlotCounts(node), allowsStealing, call, sink);
+    }
+
+    /** Creates a dispatcher whose available workers are the keys of the map from {@code slotCountSupplier}. */
+    TaskDispatcher(
+            Scheduler scheduler,
+            Supplier<SequencedMap<String, Integer>> slotCountSupplier,
+            boolean allowsStealing,
+            BiFunction<String, Integer, R> call,
+            BiConsumer<Integer, R> sink) {
+        this.scheduler = scheduler;
+        this.slotCountSupplier = slotCountSupplier;
+        this.call = call;
+        this.sink = sink;
+        this.mailbox = new Mailbox(scheduler);
+        this.queues = new TaskQueues(allowsStealing);
+    }
+
+    /** Returns the initial worker of each task, heaviest task first. */
+    public static Map<Integer, String> assignTasks(
+            List<Integer> taskIndexes, IntToLongFunction weights, List<String> workerNames) {
+        checkWorkersExist(workerNames);
+        long[] totals = new long[workerNames.size()];
+        Queue<Integer> lightest = new PriorityQueue<>(
+                Comparator.<Integer>comparingLong(worker -> totals[worker]).thenComparingInt(worker -> worker));
+        IntStream.range(0, totals.length).forEach(lightest::add);
+        Map<Integer, String> assignment = new LinkedHashMap<>();
+        taskIndexes.stream()
+                .sorted(Comparator.comparingLong(weights::applyAsLong).reversed())
+                .forEachOrdered(index -> {
+                    int worker = lightest.remove();
+                    totals[worker] += weights.applyAsLong(index);
+                    lightest.add(worker);
+                    assignment.put(index, workerNames.get(worker));
+                });
+        return assignment;
+    }
+
+    /** Runs tasks of equal weight. */
+    public void runTasks(List<Integer> taskIndexes, Runnable checkActive) {
+        runTasks(taskIndexes, index -> 1, checkActive);
+    }
+
+    /** Runs the tasks, and throws if one fails repeatedly, no worker is available or {@code checkActive} throws. */
+    public void runTasks(List<Integer> taskIndexes, IntToLongFunction weights, Runnable checkActive) {
+        if (taskIndexes.isEmpty()) {
+            return;
+        }
+
+        refreshWorkers();
+        SequencedMap<Task, String> assignment = new LinkedHashMap<>();
+        assignTasks(taskIndexes, weights, queues.getAvailableWorkers())
+                .forEach((index, name) -> assignment.put(new Task(index, weights.applyAsLong(index)), name));
+        queues.addTasks(assignment);
+        meanTaskWeight =
+                taskIndexes.stream().mapToLong(weights::applyAsLong).average().orElseThrow();
+        unfinishedCount = taskIndexes.size();
+        fillAllSlots();
+        mailbox.runUntil(() -> unfinishedCount == 0, TICK_INTERVAL, () -> {
+            checkActive.run();
+            refreshWorkers();
+            fillAllSlots();
+            speculateOnStragglers();
+        });
+    }
+
+    private static SequencedMap<String, Integer> listSlotCounts(NodeContext node) {
+        Map<String, Member> members = node.getCatalog().members();
+        SequencedMap<String, Integer> slotCounts = new LinkedHashMap<>();
+        for (String name : node.peers().listAvailableWorkers()) {
+            Member member = members.get(name);
+            if (member != null) {
+                slotCounts.put(name, member.taskSlotCount());
+            }
+        }
+        return slotCounts;
+    }
+
+    private static void checkWorkersExist(Collection<String> workerNames) {
+        if (workerNames.isEmpty()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+        }
+    }
+
+    private void refreshWorkers() {
+        queues.updateWorkers(slotCountSupplier.get());
+        checkWorkersExist(queues.getAvailableWorkers());
+    }
+
+    /** Fills one slot per worker and pass, so that no worker takes a task that an idle one could start. */
+    private void fillAllSlots() {
+        for (boolean hasStarted = true; hasStarted && !queues.isEmpty(); ) {
+            hasStarted = false;
+            for (WorkerState worker : queues.getWorkers()) {
+                hasStarted |= fillSlot(worker);
+            }
+        }
+    }
+
+    private boolean fillSlot(WorkerState worker) {
+        Task task = !queues.isEmpty() && hasFreeSlot(worker) ? queues.pollTask(worker) : null;
+        if (task != null) {
+            startAttempt(worker, task);
+        }
+        return task != null;
+    }
+
+    /**
+     * A worker gets one task more than it has memory for, because a task ends with transfers that need none. A lagging
+     * worker's processor is busy without it, and the task would only lengthen the tail.
+     */
+    private int getSlotCount(WorkerState worker) {
+        boolean isLagging = worker.startedWeight
+                < LAGGING_WEIGHT_RATIO
+                        * totalStartedWeight
+                        / queues.getAvailableWorkers().size();
+        return worker.slotCount + (isLagging ? 0 : 1);
+    }
+
+    private boolean hasFreeSlot(WorkerState worker) {
+        return worker.isAvailable
+                && worker.runningAttemptCount < getSlotCount(worker)
+                && (worker.failureNanoTime == null
+                        || scheduler.getNanoTime() - worker.failureNanoTime > WORKER_BACKOFF.toNanos());
+    }
+
+    private void speculateOnStragglers() {
+        long delayNanos = SPECULATION.getDelayNanos(
+                        finishedNanos, Math.min(queues.getWorkers().size(), unfinishedCount))
+                * (queues.isEmpty() ? 1 : EARLY_SPECULATION_FACTOR);
+        long duplicateBudget = getDuplicatedTaskLimit()
+                - runningTasks.stream()
+                        .filter(task -> task.runningAttemptCount > 1)
+                        .count();
+        for (Task task : List.copyOf(runningTasks)) {
+            boolean isDuplicated = task.runningAttemptCount > 1;
+            boolean isOverdue = scheduler.getNanoTime() - task.lastStartNanoTime > delayNanos * getRelativeSize(task);
+            boolean isAllowed =
+                    isDuplicated ? task.runningAttemptCount < MAX_CONCURRENT_ATTEMPT_COUNT : duplicateBudget > 0;
+            if (isOverdue && isAllowed && tryStartDuplicate(task) && !isDuplicated) {
+                duplicateBudget--;
+            }
+        }
+    }
+
+    private int getDuplicatedTaskLimit() {
+        int slotCount = queues.getWorkers().stream()
+                .mapToInt(worker -> worker.slotCount)
+                .sum();
+        return Math.max(MIN_DUPLICATED_TASK_LIMIT, (int) (MAX_DUPLICATED_SLOT_FRACTION * slotCount));
+    }
+
+    private boolean tryStartDuplicate(Task task) {
+        Optional<WorkerState> target = queues.getWorkers().stream()
+                .filter(worker -> hasFreeSlot(worker) && !task.triedWorkers.contains(worker.name))
+                .min(Comparator.<WorkerState>comparingInt(worker -> worker.runningAttemptCount)
+                        .thenComparingLong(worker -> worker.startedWeight));
+        target.ifPresent(worker -> startAttempt(worker, task));
+        return target.isPresent();
+    }
+
+    /** Returns how much longer than a mean task {@code task} may take. Small tasks are bound by latency, not by weight. */
+    private double getRelativeSize(Task task) {
+        return Math.max(1, task.weight / meanTaskWeight);
+    }
+
+    private void startAttempt(WorkerState worker, Task task) {
+        long startNanoTime = scheduler.getNanoTime();
+        worker.runningAttemptCount++;
+        worker.startedWeight += task.weight;
+        totalStartedWeight += task.weight;
+        task.runningAttemptCount++;
+        task.lastStartNanoTime = startNanoTime;
+        task.triedWorkers.add(worker.name);
+        runningTasks.add(task);
+        mailbox.startCall(
+                () -> call.apply(worker.name, task.index),
+                result -> handleSuccess(worker, task, result, scheduler.getNanoTime() - startNanoTime),
+                error -> handleFailure(worker, task, error));
+    }
+
+    private void handleSuccess(WorkerState worker, Task task, R result, long elapsedNanos) {
+        worker.runningAttemptCount--;
+        if (runningTasks.remove(task)) {
+            finishedNanos.add((long) (elapsedNanos / getRelativeSize(task)));
+            unfinishedCount--;
+            String firstWorker = task.triedWorkers.getFirst();
+            if (task.runningAttemptCount > 1 && !worker.name.equals(firstWorker)) {
+                // A worker that lost against a duplicate would delay its queued tasks as well.
+                queues.orphanQueue(firstWorker);
+            }
+            sink.accept(task.index, result);
+        }
+        fillSlot(worker);
+    }
+
+    private void handleFailure(WorkerState worker, Task task, ApiException error) {
+        worker.runningAttemptCount--;
+        worker.failureNanoTime = scheduler.getNanoTime();
+        queues.orphanQueue(worker.name);
+        task.failureCount++;
+        if (--task.runningAttemptCount == 0 && runningTasks.remove(task)) {
+            if (task.failureCount
+                    >= Math.min(MAX_FAILURE_COUNT, queues.getWorkers().size())) {
+                throw error;
+            }
+            queues.requeueTask(task);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package org.gngtree.cluster.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.system.SystemScheduler;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Workers have two slots each. A task's result is the name of the worker that ran it. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TaskDispatcherTest {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+
+    @AfterEach
+    void releaseCalls() {
+        stallEnd.complete(true);
+        scheduler.close();
+    }
+
+    @Test
+    void runsTasksOfFailingAndUnresponsiveWorkersElsewhere() {
+        Map<Integer, String> results = runTasks(5, 40, (worker, index) -> {
+            if (worker.equals("worker-1")) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "disk full");
+            }
+            if (worker.equals("worker-2")) {
+                stallEnd.join();
+            }
+        });
+
+        assertThat(results).hasSize(40);
+        assertThat(results.values()).doesNotContain("worker-1", "worker-2");
+    }
+
+    @Test
+    void throwsWhenTaskFailsOnEveryWorker() {
+        assertThatThrownBy(() -> runTasks(3, 9, (worker, index) -> {
+                    if (index == 4) {
+                        throw new ApiException(ErrorCode.UNAVAILABLE, "no intact replica");
+                    }
+                }))
+                .hasMessage("no intact replica");
+    }
+
+    /** The last 50 tasks stall on all 50 workers, which have free slots, until 2 s after the first duplicate. */
+    @Test
+    void duplicatesOnlySomeTasksWhenAllWorkersStall() {
+        Map<Integer, AtomicInteger> attemptCounts = new ConcurrentHashMap<>();
+        Set<Integer> duplicatedIndexes = ConcurrentHashMap.newKeySet();
+
+        Map<Integer, String> results = runTasks(50, 100, (worker, index) -> {
+            if (attemptCounts.computeIfAbsent(index, key -> new AtomicInteger()).incrementAndGet() > 1
+                    && !stallEnd.isDone()) {
+                duplicatedIndexes.add(index);
+                scheduler.startTimer(Duration.ofSeconds(2)).thenRun(() -> stallEnd.complete(true));
+            }
+            if (index >= 50) {
+                stallEnd.join();
+            }
+        });
+
+        assertThat(results).hasSize(100);
+        assertThat(duplicatedIndexes).hasSizeBetween(1, 10);
+    }
+
+    /** Returns the result of each task, after checking that none was delivered twice. */
+    private Map<Integer, String> runTasks(int workerCount, int taskCount, BiConsumer<String, Integer> behavior) {
+        SequencedMap<String, Integer> slotCounts = new TreeMap<>();
+        IntStream.range(0, workerCount).forEach(index -> slotCounts.put("worker-" + index, 2));
+        Map<Integer, String> results = new TreeMap<>();
+        new TaskDispatcher<String>(
+                        scheduler,
+                        () -> slotCounts,
+                        /* allowsStealing= */ true,
+                        (worker, index) -> {
+                            behavior.accept(worker, index);
+                            return worker;
+                        },
+                        (index, worker) ->
+                                assertThat(results.put(index, worker)).isNull())
+                .runTasks(IntStream.range(0, taskCount).boxed().toList(), () -> {});
+        return results;
+    }
+}
