@@ -71,10 +71,25 @@ connection. The tunnel and the hypervisor took 1.6 s in 4.4, and the sort 1.2 s.
 The only run with the restored barrier was disturbed: two workers were down, and a third machine disappeared. Its slowest
 sort took 16.3 s, and the build 153.5 s. Some 700 pulls that began 90 to 110 s into the build took over 12 s, which I take to be that
 loss. At 130 s, 507 of 3,922 shards then got a duplicate. **Speculation seems to mistake a stall of the whole cluster for
-stragglers,** since it compares a task's age with the median of the whole phase. Comparing with recent tasks is untried.
+stragglers,** since it compares a task's age with the median of the whole phase.
+
+| Option | Verdict |
+|---|---|
+| Compare with the median of recent tasks | Not built: during a stall no task finishes, so that median does not move either |
+| Duplicate only tasks that later ones have overtaken | Not built: the last tasks of a phase, which matter most, have no later ones |
+| **Limit the duplicated tasks to a tenth of the slots, oldest first** | Chosen. That is 80 at 400 workers, while 2% slow workers hold at most 24 tasks (calculated) |
+
+`TaskDispatcherTest` stalls 50 tasks on 50 workers: all 50 got a duplicate without the limit, and at most 10 do with it. The gain in
+a real stall was not measured.
 
 ## Untried
 
 The slowest 2% of the machines are 2.5 to 3 times slower than the median, which is below the hedging threshold. They set
 each of the five barriers, about 20 s in all at 2B rows, and a tail of 12 s. Moving some of their partitions to faster replicas
-after the first level would shorten both, but all nodes have to learn that assignment.
+after the first level looked promising, but the first pass predicts little. I took the 14 workers with the slowest first
+pass of one 2B build (3.0 to 4.2 s, against a median of 1.6). In a build nine minutes earlier, 10 of them had needed 1.4 to 2.1 s.
+Only 3 of the 14 were then far behind in the sort (18 to 26 s, against a median of 5), and the others took 6 to 11 s. A move costs the replica a
+full pass and would mostly have been made for the wrong worker, so it is not built.
+
+Those 3 had also been slow in the earlier build's sort (14 to 33 s). The next idea is therefore to choose the preferred replicas at the start of a build
+from the sort times of the previous one, which costs no extra pass.

@@ -48,7 +48,7 @@ public final class BuildServices {
                 (workspace, request) -> workspace.getValues().readPiece(request));
         Semaphore memoryPermits = new Semaphore(node.getTaskSlotCount(), true);
         RowExchange rowExchange = new RowExchange(node, workspaces);
-        reduceTree = new ReduceTree(node, workspaces, rowExchange, recorder);
+        reduceTree = new ReduceTree(node, workspaces, recorder);
         levelTrainer = new LevelTrainer(node, workspaces, reduceTree, rowExchange, memoryPermits, recorder);
         shardBuilder =
                 new ShardBuilder(node, workspaces, replicator, rowExchange, memoryPermits, recorder, versionLoader);

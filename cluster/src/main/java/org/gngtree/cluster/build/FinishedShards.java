@@ -7,12 +7,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shard.ShardSummary;
 
 /** The shards that a build has stored so far, as the leader knows them. It restores the replicas that they lose. */
 final class FinishedShards {
@@ -26,9 +29,26 @@ final class FinishedShards {
         this.replicator = replicator;
     }
 
-    /** Returns the results by shard index. A shard that cannot be restored disappears, to be built again. */
-    SortedMap<Integer, ShardBuilder.Result> getResults() {
-        return results;
+    void addShard(int shardIndex, ShardBuilder.Result result) {
+        results.put(shardIndex, result);
+    }
+
+    int getCount() {
+        return results.size();
+    }
+
+    /** Returns the shards of {@code plan} that are yet to be built, or whose restoration has failed. */
+    List<Integer> listMissingIndexes(ShardPlan plan) {
+        return IntStream.range(0, plan.getShardCount())
+                .filter(index -> !results.containsKey(index))
+                .boxed()
+                .toList();
+    }
+
+    List<ShardSummary> listSummaries() {
+        return results.values().stream()
+                .map(result -> ShardSummary.fromBytes(result.summary()))
+                .toList();
     }
 
     List<Blob> listBlobs() {

@@ -52,7 +52,7 @@ final class PartitionState {
     /** Returns whether memory is reserved for the rows. */
     synchronized boolean isResident() {
         if (isResident == null) {
-            isResident = workspace.reserveResidentRows(partition.rowCount());
+            isResident = workspace.getCacheBudget().tryReserveRows(partition.rowCount());
         }
         return isResident;
     }
@@ -247,14 +247,14 @@ final class PartitionState {
             Cached<T> previous = cached;
             if (previous == null || previous.levelCount() < offered.levelCount()) {
                 clearValue();
-                cached = workspace.reserveCacheBytes(offered.byteCount()) ? offered : null;
+                cached = workspace.getCacheBudget().tryReserveBytes(offered.byteCount()) ? offered : null;
             }
         }
 
         synchronized void clearValue() {
             Cached<T> previous = cached;
             if (previous != null) {
-                workspace.reserveCacheBytes(-previous.byteCount());
+                workspace.getCacheBudget().releaseBytes(previous.byteCount());
                 cached = null;
             }
         }

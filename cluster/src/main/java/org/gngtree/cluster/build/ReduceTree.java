@@ -33,12 +33,12 @@ final class ReduceTree {
 
     private final NodeContext node;
     private final BuildRecorder recorder;
-    private final RowExchange rowExchange;
+    private final PeerConnector connector;
 
-    ReduceTree(NodeContext node, Workspaces workspaces, RowExchange rowExchange, BuildRecorder recorder) {
-        this.rowExchange = rowExchange;
-        this.recorder = recorder;
+    ReduceTree(NodeContext node, Workspaces workspaces, BuildRecorder recorder) {
         this.node = node;
+        this.recorder = recorder;
+        this.connector = new PeerConnector(node);
         for (RpcMethod<Request, byte[]> method : List.of(REDUCE, ACCUMULATE)) {
             workspaces.registerHandler(
                     method, (workspace, request) -> handleRequest(workspace, request, request.task()));
@@ -56,9 +56,8 @@ final class ReduceTree {
             BuildJob job = request.job().forwardFrom(node.getName());
             return task.encodeResult(reduceRemotely(workspace, job, task, request.partitions(), request.height()));
         }
-        if (workspace.markStarted()) {
-
-            rowExchange.openConnections(workspace);
+        if (workspace.markStarted() && !workspace.isTwoHop()) {
+            connector.openConnections();
         }
         IntFunction<T> function = task.prepareTask(node, workspace, request.job(), request.partitions());
         Total<T> total = new Total<>(task);

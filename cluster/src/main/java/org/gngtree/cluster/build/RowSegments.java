@@ -33,11 +33,6 @@ final class RowSegments {
             rows.addRow(source, row);
         }
 
-        /** Returns the size of the collected rows before packing. */
-        int getUnpackedSize() {
-            return rows.getSerializedSize();
-        }
-
         /** Returns the segment in a heap buffer that the next call overwrites, and starts a new one. */
         ByteBuffer finishSegment() {
             int rowCount = rows.getRowCount();
@@ -64,10 +59,13 @@ final class RowSegments {
         private final RowBlock[] blocks;
         private final RowBlock scratch;
 
-        /** Creates a collector that appends the rows of {@code sortedLabels[i]} to {@code blocks.get(i)}. */
-        Collector(int[] sortedLabels, List<RowBlock> blocks) {
-            this.sortedLabels = sortedLabels;
-            this.blocks = blocks.toArray(RowBlock[]::new);
+        /** Creates a collector that appends the rows of {@code labels[i]} to {@code blocks.get(i)}. */
+        Collector(int[] labels, List<RowBlock> blocks) {
+            this.sortedLabels = Arrays.stream(labels).sorted().toArray();
+            this.blocks = new RowBlock[labels.length];
+            for (int index = 0; index < labels.length; index++) {
+                this.blocks[Arrays.binarySearch(sortedLabels, labels[index])] = blocks.get(index);
+            }
             this.scratch = new RowBlock(blocks.getFirst().getDimension(), 0);
         }
 

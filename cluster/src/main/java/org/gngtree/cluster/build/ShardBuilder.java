@@ -47,12 +47,13 @@ final class ShardBuilder {
             Semaphore memoryPermits,
             BuildRecorder recorder,
             VersionLoader versionLoader) {
-        this.versionLoader = versionLoader;
-        this.recorder = recorder;
+
         this.node = node;
         this.replicator = replicator;
         this.rowExchange = rowExchange;
         this.memoryPermits = memoryPermits;
+        this.recorder = recorder;
+        this.versionLoader = versionLoader;
         workspaces.registerHandler(BUILD_SHARD, this::handleRequest);
     }
 
@@ -82,25 +83,18 @@ final class ShardBuilder {
         if (request.expectedBlob() != null) {
             return result;
         }
-        Blob replicated = recordStep(
-                request,
-                "Replicate",
-                () -> workspace.getPlan().replication() == ExecutionPlan.Replication.BUILD_ON_EACH
-                        ? replicator.replicateLocalBlob(
-                                result.blob(),
-                                (target, blob) -> node.peers()
-                                        .callNode(
-                                                target,
-                                                BUILD_SHARD,
-                                                new Request(
-                                                        request.job().forwardFrom(node.getName()),
-                                                        request.levelCount(),
-                                                        request.shardIndex(),
-                                                        request.labels(),
-                                                        request.specs(),
-                                                        blob)))
-                        : replicator.replicateLocalBlob(result.blob()));
+        Blob replicated = recordStep(request, "Replicate", () -> replicateShard(workspace, request, result.blob()));
         return new Result(replicated, result.summary());
+    }
+
+    private Blob replicateShard(Workspace workspace, Request request, Blob localBlob) {
+        if (workspace.getPlan().replication() != ExecutionPlan.Replication.BUILD_ON_EACH) {
+            return replicator.replicateLocalBlob(localBlob);
+        }
+        return replicator.replicateLocalBlob(
+                localBlob,
+                (target, blob) ->
+                        node.peers().callNode(target, BUILD_SHARD, request.forwardFrom(node.getName(), blob)));
     }
 
     private <T> T recordStep(Request request, String step, Supplier<T> work) {
@@ -134,32 +128,26 @@ final class ShardBuilder {
     }
 
     private List<Subtree> buildSubtrees(Workspace workspace, Request request) {
-        int[] sortedLabels = Arrays.stream(request.labels()).sorted().toArray();
-        RowBlock[] blocks = new RowBlock[sortedLabels.length];
-        int[] blockIndexes = Arrays.stream(request.labels())
-                .map(label -> Arrays.binarySearch(sortedLabels, label))
-                .toArray();
-        for (int index = 0; index < blocks.length; index++) {
-            int rowCount = Math.toIntExact(request.specs().get(index).rowCount());
-            blocks[blockIndexes[index]] = new RowBlock(workspace.getDimension(), rowCount);
-        }
+        List<RowBlock> blocks = request.specs().stream()
+                .map(spec -> new RowBlock(workspace.getDimension(), Math.toIntExact(spec.rowCount())))
+                .toList();
         recordStep(request, "Pull", () -> {
             rowExchange.pullShard(
                     workspace,
                     request.job(),
                     request.levelCount(),
                     request.shardIndex(),
-                    new RowSegments.Collector(sortedLabels, Arrays.asList(blocks)));
+                    new RowSegments.Collector(request.labels(), blocks));
             return true;
         });
 
-        List<Integer> indexes = IntStream.range(0, blocks.length).boxed().toList();
+        List<Integer> indexes = IntStream.range(0, blocks.size()).boxed().toList();
         return recordStep(
                 request,
                 "Build",
                 () -> node.tasks().mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
                     NodeSpec spec = request.specs().get(index);
-                    RowBlock rows = blocks[blockIndexes[index]];
+                    RowBlock rows = blocks.get(index);
 
                     if (rows.getRowCount() != spec.rowCount()) {
                         throw new IllegalStateException(
@@ -182,5 +170,9 @@ final class ShardBuilder {
             int[] labels,
             List<NodeSpec> specs,
             @Nullable Blob expectedBlob)
-            implements BuildJob.Request {}
+            implements BuildJob.Request {
+        Request forwardFrom(String sender, Blob builtBlob) {
+            return new Request(job.forwardFrom(sender), levelCount, shardIndex, labels, specs, builtBlob);
+        }
+    }
 }

@@ -92,8 +92,7 @@ final class ShuffleStore {
      * partitions}. It ends with the segment that exceeds the transfer size. A count of 0 tells the caller that this worker is still sorting, and has not stalled.
      */
     ByteBuffer readShard(BuildJob job, int levelCount, List<Integer> partitions, int shard) {
-        // Partitions without a run come from a failed worker. Beside its shards, this one has memory to sort them
-        // singly.
+        // Partitions without a run come from a failed worker. Sorting each alone leaves memory for the shards.
         planRuns(partitions, 0);
         List<Run> requestedRuns = partitions.stream().map(this::getRun).toList();
         List<CompletableFuture<StoredRun>> futures = requestedRuns.stream()

@@ -34,10 +34,9 @@ final class Workspace {
     private final Memoizer<Integer, ShardBuilder.Result> shardResults = new Memoizer<>();
     private final ExecutionPlan plan;
     private final ShuffleStore shuffleStore;
+    private final CacheBudget cacheBudget;
     private final AtomicBoolean isStarted = new AtomicBoolean();
     private volatile @Nullable Long sortingNanoTime;
-    private final boolean allowsResidentRows;
-    private long cacheBytes;
 
     Workspace(NodeContext node, BlobStore store, Catalog catalog, long buildId) {
         Build.Specification specification = catalog.requireBuild(buildId).specification();
@@ -50,13 +49,7 @@ final class Workspace {
         this.values = new SharedValues(node);
         this.plan = specification.plan();
         this.shuffleStore = new ShuffleStore(node, this);
-        // One core is slower than its disk, and needs its heap for other things.
-        this.allowsResidentRows = node.scheduler().getCoreCount() > 1
-                && BuildSizing.fitsInMemory(
-                        node.settings(),
-                        specification.rowCount(),
-                        dimension,
-                        node.peers().listAvailableWorkers().size());
+        this.cacheBudget = new CacheBudget(node, specification.rowCount(), dimension);
     }
 
     /** Returns true for the first call only. */
@@ -142,22 +135,15 @@ final class Workspace {
         return plan;
     }
 
+    boolean isTwoHop() {
+        return plan.shuffle() == ExecutionPlan.Shuffle.TWO_HOP;
+    }
+
+    CacheBudget getCacheBudget() {
+        return cacheBudget;
+    }
+
     ShuffleStore getShuffleStore() {
         return shuffleStore;
-    }
-
-    /** Reserves memory for {@code rowCount} input rows until the build ends, if that leaves room for labels and samples. */
-    synchronized boolean reserveResidentRows(int rowCount) {
-        long byteCount = BuildSizing.estimateRowBytes(rowCount, dimension);
-        return allowsResidentRows
-                && cacheBytes + byteCount <= node.settings().memoryBytes() / 5
-                && reserveCacheBytes(byteCount);
-    }
-
-    /** Adds {@code byteCount}, which may be negative, to the cached bytes unless that exceeds the budget. */
-    synchronized boolean reserveCacheBytes(long byteCount) {
-        boolean fits = cacheBytes + byteCount <= node.settings().memoryBytes() / 4;
-        cacheBytes += fits ? byteCount : 0;
-        return fits;
     }
 }
