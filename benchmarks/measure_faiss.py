@@ -48,9 +48,10 @@ def time_passes(run_pass: Callable[[], list[np.ndarray]]) -> tuple[list[np.ndarr
 
 
 def search_query(index: faiss.IndexFlatL2, vector: np.ndarray, query: dict[str, Any]) -> np.ndarray:
-    if "k" in query:
-        return index.search(vector, query["k"])[1][0]
-    return index.range_search(vector, query["radius"] ** 2)[2]
+    ids: np.ndarray = (
+        index.search(vector, query["k"])[1][0] if "k" in query else index.range_search(vector, query["radius"] ** 2)[2]
+    )
+    return ids
 
 
 def check_answers(result: dict[str, Any], answers: list[np.ndarray]) -> None:

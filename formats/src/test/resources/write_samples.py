@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 ROW_COUNT, DIMENSION, INVALID_ROW = 300, 4, 123
+FLOAT_LIST = pa.list_(pa.float32())
 
 indexes = np.arange(ROW_COUNT * DIMENSION)
 rows = (indexes * indexes % 251).reshape(ROW_COUNT, DIMENSION)
@@ -28,12 +29,12 @@ def write_hdf5(name, matrix, names=labels, libver=None, **options):
         file.create_dataset("train", data=matrix, **options)
 
 
-def create_lists(values, list_type=pa.list_(pa.float32())):
+def create_lists(values, list_type=FLOAT_LIST):
     return pa.array(values, list_type)
 
 
 def replace_invalid_row(row):
-    return rows.tolist()[:INVALID_ROW] + [row] + rows.tolist()[INVALID_ROW + 1 :]
+    return [*rows.tolist()[:INVALID_ROW], row, *rows.tolist()[INVALID_ROW + 1 :]]
 
 
 write_parquet("lists", {"id": range(ROW_COUNT), "vector": create_lists(rows.tolist()), "name": labels})
@@ -59,7 +60,9 @@ write_hdf5("nan", rows_with_nan)
 encoded_labels = [label.encode() for label in labels]
 write_hdf5("checksums", rows.astype("f4"), np.array(encoded_labels), chunks=(70, 3), shuffle=True, fletcher32=True)
 write_hdf5("resizable-rows", rows.astype("u1"), encoded_labels, "latest", chunks=(7, 3), maxshape=(None, DIMENSION))
-write_hdf5("resizable-columns", rows.astype("u1"), range(ROW_COUNT), "latest", chunks=(70, 3), maxshape=(ROW_COUNT, None))
+write_hdf5(
+    "resizable-columns", rows.astype("u1"), range(ROW_COUNT), "latest", chunks=(70, 3), maxshape=(ROW_COUNT, None)
+)
 np.save("samples/bytes.npy", rows.astype("u1"))
 
 table = pa.table({"vector": create_lists(rows.tolist()), "name": labels})
