@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -70,9 +71,8 @@ final class NodeProcess {
 
     /** Returns whether {@code process} runs this node. A zombie has no arguments, so it does not. */
     boolean isRunningNode(ProcessHandle process) {
-        List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
         return Collections.indexOfSubList(
-                        arguments,
+                        readArguments(process),
                         List.of(DATA_DIRECTORY_OPTION, getDataDirectory().toString()))
                 >= 0;
     }
@@ -115,6 +115,17 @@ final class NodeProcess {
             log.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
             String tail = new String(log.readNBytes(LOG_TAIL_BYTES), StandardCharsets.UTF_8).strip();
             return tail.lines().filter(line -> !line.startsWith("\t")).reduce("", (_, line) -> line);
+        }
+    }
+
+    /** On Linux, {@link ProcessHandle.Info} reads only the first page of a command line, so procfs is read instead. */
+    private static List<String> readArguments(ProcessHandle process) {
+        try {
+            byte[] commandLine = Files.readAllBytes(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+            return List.of(new String(commandLine, Charset.forName(System.getProperty("native.encoding"))).split("\0"));
+        } catch (IOException exception) {
+            // The process has exited, or the system has no procfs.
+            return process.info().arguments().map(List::of).orElse(List.of());
         }
     }
 
