@@ -6,8 +6,10 @@ import tools.jackson.core.io.NumberInput;
 /** Parses the numbers of text formats. */
 final class DecimalNumbers {
     private static final Pattern NUMBER = Pattern.compile("[-+\u2212]?(\\d[\\d.,]*|[.,]\\d+)([eE][-+\u2212]?\\d+)?");
+    /** Excludes {@code Na}, which is the header of a sodium column. */
     private static final Pattern MISSING_VALUE =
-            Pattern.compile("(?i)[-+]?(nan|inf|infinity)|na|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
+            Pattern.compile("(?i)[-+]?(nan|inf|infinity)|(?-i:NA|na)|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
+
     private static final Pattern LIST = Pattern.compile("(?s)\\[\\s*[-+.\\d].*]");
 
     private DecimalNumbers() {}

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.formats.storage.InputFile;
@@ -33,6 +34,10 @@ final class JsonLinesReader extends RecordReader {
     private final Map<String, Object> fields = new LinkedHashMap<>();
 
     private @Nullable String labelField;
+
+    /** The fields of row 0 if each further field would be a coordinate, and otherwise null. */
+    private @Nullable Set<String> allowedFields;
+
     private double[] numbers = new double[64];
     private long lineNumber;
 
@@ -108,6 +113,7 @@ final class JsonLinesReader extends RecordReader {
         if (getColumnNames().isEmpty()) {
             selectFields();
         }
+        checkFieldNames();
         for (String name : getColumnNames()) {
             Object value = getField(name);
             if (value instanceof double[] vector) {
@@ -138,6 +144,23 @@ final class JsonLinesReader extends RecordReader {
                 location, names, index -> isList.test(fields.get(names.get(index))), options);
         setColumnNames(columns.vectorNames());
         labelField = columns.labelIndex() < 0 ? null : names.get(columns.labelIndex());
+        if (options.vectorColumns().isEmpty()
+                && columns.vectorNames().stream().map(fields::get).noneMatch(isList)) {
+            allowedFields = Set.copyOf(names);
+        }
+    }
+
+    /** Writers omit null fields, so a coordinate that row 0 lacks would otherwise be dropped from every row. */
+    private void checkFieldNames() throws InvalidVectorFileException {
+        if (allowedFields == null) {
+            return;
+        }
+        for (String name : fields.keySet()) {
+            if (!allowedFields.contains(name)) {
+                throw createRowError("has the field " + DecimalNumbers.quoteText(name)
+                        + ", which row 0 lacks; list the coordinates with --vector-column");
+            }
+        }
     }
 
     private Object getField(String name) throws InvalidVectorFileException {
