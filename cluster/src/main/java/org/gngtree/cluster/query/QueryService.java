@@ -1,5 +1,7 @@
 package org.gngtree.cluster.query;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -80,11 +82,8 @@ public final class QueryService {
         List<Query> queries = QueryParser.parseQueries(requests);
         PinnedVersion pinned = pinVersion(dataset, requests.getFirst());
         checkDimensions(pinned, dataset, queries);
-        List<Answer> answers = new ArrayList<>();
-        for (Hits hits : InputScan.scanInput(node, pinned, queries)) {
-            answers.add(createAnswer(pinned, hits, null, startNanoTime));
-        }
-        return answers;
+        List<Hits> hits = InputScan.scanInput(node, pinned, queries);
+        return createAnswers(pinned, hits, _ -> null, new CompletableFuture<>(), startNanoTime);
     }
 
     /**
@@ -115,32 +114,34 @@ public final class QueryService {
                             largeSearchPermits)
                     .searchQueries(
                             loaded.router(), queries, Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT));
-            Supplier<List<Answer>> answerSupplier = () -> {
-                List<Answer> answers = new ArrayList<>();
-                for (QueryProgress result : results) {
-                    Explanation explanation = Objects.requireNonNullElse(
-                                    requests.get(answers.size()).explain(), false)
-                            ? result.createExplanation(loaded.manifest().getRowCount(), dispatcher)
-                            : null;
-                    answers.add(createAnswer(pinned, result.getHits(), explanation, startNanoTime));
-                }
-                return answers;
-            };
-            return pinned.catalog().requireBuild(buildId).specification().labelled()
-                    ? deadline.runInTime(answerSupplier)
-                    : answerSupplier.get();
+            IntFunction<@Nullable Explanation> explainer = index -> Objects.requireNonNullElse(requests.get(index).explain(), false)
+                    ? results.get(index).createExplanation(loaded.manifest().getRowCount(), dispatcher)
+                    : null;
+            List<Hits> hits = new ArrayList<>();
+            results.forEach(result -> hits.add(result.getHits()));
+            return createAnswers(pinned, hits, explainer, deadline.getExpiry(), startNanoTime);
         }
     }
 
-    private Answer createAnswer(
-            PinnedVersion pinned, Hits hits, @Nullable Explanation explanation, long startNanoTime) {
-        return new Answer(
-                pinned.version().number(),
-                hits.ids(),
-                hits.squaredDistances(),
-                labels.fetchLabels(pinned.catalog(), pinned.version(), hits.ids()),
-                node.tasks().getElapsed(startNanoTime).toNanos() / 1e9,
-                explanation);
+    private List<Answer> createAnswers(
+            PinnedVersion pinned,
+            List<Hits> hits,
+            IntFunction<@Nullable Explanation> explainer,
+            CompletableFuture<?> abortSignal,
+            long startNanoTime) {
+        List<List<String>> labelLists = labels.fetchLabels(pinned.catalog(), pinned.version(), hits, abortSignal);
+        double elapsedSeconds = node.tasks().getElapsed(startNanoTime).toNanos() / 1e9;
+        List<Answer> answers = new ArrayList<>();
+        for (int index = 0; index < hits.size(); index++) {
+            answers.add(new Answer(
+                    pinned.version().number(),
+                    hits.get(index).ids(),
+                    hits.get(index).squaredDistances(),
+                    labelLists == null ? null : labelLists.get(index),
+                    elapsedSeconds,
+                    explainer.apply(index)));
+        }
+        return answers;
     }
 
     /** Returns what {@link #pinVersion} would return if that needs no call to a coordinator. */

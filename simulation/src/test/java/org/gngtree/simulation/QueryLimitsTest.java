@@ -1,0 +1,139 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.runtime.EventLoop;
+import org.gngtree.simulation.runtime.Machine;
+import org.junit.jupiter.api.Test;
+
+/** Scripted scenarios for the limits that protect the receiving node. Row {@code id} is the vector {@code [id]}. */
+class QueryLimitsTest {
+    private static final String DATASET = "dataset";
+
+    private final EventLoop loop = new EventLoop(1, null);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            loop,
+            new ClusterShape(
+                    1,
+                    1,
+                    1,
+                    1_000_000,
+                    new Machine.Hardware(1, 1_000_000, 1_000_000),
+                    ClusterSettings.createDefault(List.of("coordinator-0"), 1, 1L << 30)),
+            NodeFactory.PRODUCTION);
+    private final Client client = new Client(cluster);
+
+    @Test
+    void overlappingAnswersOfABatchHaveTheirOwnLabels() {
+        runScenario(1000, 8, () -> {
+            List<Answer> answers = runBatch(
+                    QueryRequest.createKnn(new float[] {500.2f}, 20),
+                    createRange(490, 505),
+                    createRange(-2, -1),
+                    createRange(0, 999));
+
+            assertThat(answers).extracting(answer -> answer.ids().length).containsExactly(20, 16, 0, 1000);
+            for (Answer answer : answers) {
+                assertThat(answer.labels())
+                        .isEqualTo(Arrays.stream(answer.ids())
+                                .mapToObj(id -> createLabel(id, 8))
+                                .toList());
+            }
+        });
+    }
+
+    /** Each half of the rows has labels of 69 million characters, and the limit is 134 million. */
+    @Test
+    void labelLimitAppliesToAWholeBatch() {
+        runScenario(134_000, 1024, () -> {
+            QueryRequest lowerHalf = createRange(0, 66_999);
+            assertThat(runBatch(lowerHalf).getFirst().labels().size()).isEqualTo(67_000);
+
+            assertThatThrownBy(() -> runBatch(lowerHalf, createRange(67_000, 133_999)))
+                    .hasMessageContaining("send fewer queries at once")
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.TOO_MANY_HITS));
+        });
+    }
+
+    private static QueryRequest createRange(int firstId, int lastId) {
+        return QueryRequest.createBox(new float[] {firstId}, new float[] {lastId});
+    }
+
+    private static String createLabel(long id, int length) {
+        String digits = Long.toString(id);
+        return "0".repeat(length - digits.length()) + digits;
+    }
+
+    private List<Answer> runBatch(QueryRequest... queries) {
+        return callApi(api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(List.of(queries))));
+    }
+
+    private <T> T callApi(Function<ClusterApi, T> call) {
+        return client.callNode(cluster.getNode("worker-0"), call);
+    }
+
+    private void importRows(int rowCount, int labelLength) {
+        ImportRequest request = new ImportRequest(1, rowCount, true, null, null);
+        ImportSession session = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, "import"));
+        int chunkCount = Math.ceilDiv(rowCount, session.maxChunkRowCount());
+        for (int chunkIndex : IntStream.range(0, chunkCount).toArray()) {
+            int firstId = chunkIndex * session.maxChunkRowCount();
+            int endId = Math.min(rowCount, firstId + session.maxChunkRowCount());
+            ByteBuffer rows =
+                    ByteBuffer.allocate((endId - firstId) * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            List<String> labels = new ArrayList<>();
+            for (int id = firstId; id < endId; id++) {
+                rows.putFloat(id);
+                labels.add(createLabel(id, labelLength));
+            }
+            client.runWithRetries("rows", api -> api.uploadChunk(session.id(), chunkIndex, null, rows.array()));
+            client.runWithRetries("labels", api -> api.uploadLabels(session.id(), chunkIndex, labels));
+        }
+        client.callWithRetries("commit", api -> api.commitImport(session.id(), chunkCount));
+    }
+
+    private void runScenario(int rowCount, int labelLength, Runnable checks) {
+        CompletableFuture<Void> scenario = client.startTask(() -> {
+            importRows(rowCount, labelLength);
+            BuildRequest request = ApiJson.MAPPER.readValue("{}", BuildRequest.class);
+            long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build"))
+                    .id();
+            while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
+                client.sleep(Duration.ofSeconds(1));
+            }
+            checks.run();
+        });
+        loop.runUntil(scenario::isDone);
+
+        assertThat(loop.getTrace().getViolation()).isNull();
+        assertThat(scenario).isDone();
+    }
+}
