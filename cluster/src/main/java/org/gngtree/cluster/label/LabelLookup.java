@@ -1,10 +1,9 @@
 package org.gngtree.cluster.label;
 
-import java.util.concurrent.CompletableFuture;
-import org.gngtree.core.search.Hits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -17,6 +16,7 @@ import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.core.search.Hits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ public final class LabelLookup {
     private static final int BATCH_ID_COUNT = 8192;
 
     private static final int BATCH_CONCURRENCY = 4;
-    
+
     /** Bounds the memory of one request. Answers that have a row in common share its label. */
     private static final long MAX_TOTAL_LABEL_LENGTH = 128 << 20;
 
@@ -85,7 +85,10 @@ public final class LabelLookup {
 
         /** Avoids {@code LongStream.distinct}, which boxes every id. */
         private static long[] sortDistinctIds(List<Hits> answers) {
-            long[] ids = answers.stream().flatMapToLong(hits -> Arrays.stream(hits.ids())).sorted().toArray();
+            long[] ids = answers.stream()
+                    .flatMapToLong(hits -> Arrays.stream(hits.ids()))
+                    .sorted()
+                    .toArray();
             return IntStream.range(0, ids.length)
                     .filter(index -> index == 0 || ids[index] != ids[index - 1])
                     .mapToLong(index -> ids[index])
@@ -93,7 +96,9 @@ public final class LabelLookup {
         }
 
         List<String> listLabels(Hits hits) {
-            return Arrays.stream(hits.ids()).mapToObj(id -> labels[findIndex(id)]).toList();
+            return Arrays.stream(hits.ids())
+                    .mapToObj(id -> labels[findIndex(id)])
+                    .toList();
         }
 
         private int findIndex(long id) {
@@ -110,7 +115,8 @@ public final class LabelLookup {
                                             catalog.requireBlob(rows.blobName()).replicas()),
                             (worker, files) ->
                                     node.peers().callNode(worker, LabelStore.READ, new LabelStore.ReadRequest(files)))
-                    .abortOn(abortSignal).streamReplies(
+                    .abortOn(abortSignal)
+                    .streamReplies(
                             groupByFile(start, Math.min(sortedIds.length, start + BATCH_ID_COUNT)), this::addReply);
             return true;
         }

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
@@ -36,7 +35,7 @@ final class IndexSearch {
     private final Deadline deadline;
     private final ProbeDispatcher dispatcher;
     private final long version;
-    private final Semaphore largeSearchPermits;
+    private final QueryAdmission admission;
     private final List<QueryProgress> queries = new ArrayList<>();
 
     IndexSearch(
@@ -44,16 +43,29 @@ final class IndexSearch {
             Deadline deadline,
             ProbeDispatcher dispatcher,
             long version,
-            Semaphore largeSearchPermits) {
+            QueryAdmission admission) {
         this.deadline = deadline;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.version = version;
-        this.largeSearchPermits = largeSearchPermits;
+        this.admission = admission;
     }
 
     /** Returns the complete result of each query. */
     List<QueryProgress> searchQueries(ShardRouter router, List<Query> requested, QueryPlan plan) {
+        admission.runInteractiveSearch(() -> runInteractiveSteps(router, requested, plan));
+        for (QueryProgress query : queries) {
+            if (query.hasDeferredShards()) {
+                deadline.runInTime(() -> {
+                    admission.runLargeSearch(() -> runLargeSteps(query));
+                    return scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
+                });
+            }
+        }
+        return queries;
+    }
+
+    private void runInteractiveSteps(ShardRouter router, List<Query> requested, QueryPlan plan) {
         List<Probe> probes = new ArrayList<>();
         for (Query query : requested) {
             queries.add(new QueryProgress(query));
@@ -69,15 +81,6 @@ final class IndexSearch {
             remainingProbes.add(query.createRemainingProbe(router));
         }
         dispatcher.runProbes("search", remainingProbes, plan, part -> addPart(queries.get(part.probeIndex()), part));
-        for (QueryProgress query : queries) {
-            if (query.hasDeferredShards()) {
-                deadline.runInTime(() -> {
-                    runLargeSearch(query);
-                    return scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
-                });
-            }
-        }
-        return queries;
     }
 
     private List<Probe> spreadSeeds(List<Probe> probes) {
@@ -110,20 +113,11 @@ final class IndexSearch {
         QueryParser.checkHitCount(hitCount, queries.size(), version);
     }
 
-    private void runLargeSearch(QueryProgress query) {
-        if (!largeSearchPermits.tryAcquire()) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "this node is at its limit of concurrent large answers; retry later or on another node");
-        }
-        try {
-            if (query.getQuery().getMaxHitCount() > Query.MAX_HIT_COUNT) {
-                searchWithQuotas(query);
-            } else {
-                searchInPages(query);
-            }
-        } finally {
-            largeSearchPermits.release();
+    private void runLargeSteps(QueryProgress query) {
+        if (query.getQuery().getMaxHitCount() > Query.MAX_HIT_COUNT) {
+            searchWithQuotas(query);
+        } else {
+            searchInPages(query);
         }
     }
 

@@ -1,13 +1,11 @@
 package org.gngtree.cluster.query;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -30,15 +28,13 @@ import org.jspecify.annotations.Nullable;
  * covers all shards of one version exactly once, or it is an error.
  */
 public final class QueryService {
-    /** A large search holds up to about half of this in partial answers and their merged copy. */
-    private static final long HEAP_BYTES_PER_LARGE_SEARCH = 512L << 20;
 
     private final NodeContext node;
     private final ManifestCache manifests;
     private final LabelLookup labels;
     private final SearchRoutes routes;
     private final ConnectionWarmer connectionWarmer;
-    private final Semaphore largeSearchPermits;
+    private final QueryAdmission admission;
 
     public QueryService(NodeContext node, ManifestCache manifests) {
         this.node = node;
@@ -48,8 +44,7 @@ public final class QueryService {
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
-        this.largeSearchPermits =
-                new Semaphore(Math.clamp(node.settings().memoryBytes() / HEAP_BYTES_PER_LARGE_SEARCH, 2, 64));
+        this.admission = new QueryAdmission(node.scheduler(), node.settings().memoryBytes());
     }
 
     /** Answers from the index. */
@@ -111,10 +106,11 @@ public final class QueryService {
                             deadline,
                             dispatcher,
                             pinned.version().number(),
-                            largeSearchPermits)
+                            admission)
                     .searchQueries(
                             loaded.router(), queries, Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT));
-            IntFunction<@Nullable Explanation> explainer = index -> Objects.requireNonNullElse(requests.get(index).explain(), false)
+            IntFunction<@Nullable Explanation> explainer = index -> Objects.requireNonNullElse(
+                            requests.get(index).explain(), false)
                     ? results.get(index).createExplanation(loaded.manifest().getRowCount(), dispatcher)
                     : null;
             List<Hits> hits = new ArrayList<>();

@@ -1,0 +1,97 @@
+package org.gngtree.cluster.query;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Semaphore;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.Scheduler;
+
+/**
+ * Admits the searches of the requests that this node receives. Thread-safe.
+ *
+ * <p>Only this node sees all of a request's waiting. On a saturated machine much of it is in the kernel's run queue and
+ * in socket buffers, which a worker's {@link SearchQueue} does not measure. By Little's law, a node that runs as many
+ * requests as it completes in {@link #TARGET_LATENCY} has that latency, so that count is the limit. See
+ * journal/query-speed.md.
+ */
+final class QueryAdmission {
+    /** The limit is never lower, because a node that receives few requests also completes few. */
+    static final int MIN_REQUEST_LIMIT = 16;
+
+    private static final Duration TARGET_LATENCY = Duration.ofSeconds(1);
+
+    /** The limit applies only to a backlog older than this, and thus neither to a burst nor during a failover. */
+    private static final Duration MAX_BACKLOG_DURATION = Duration.ofSeconds(2);
+
+    /** A large search holds up to about half of this in partial answers and their merged copy. */
+    private static final long HEAP_BYTES_PER_LARGE_SEARCH = 512L << 20;
+
+    private final Scheduler scheduler;
+    private final Semaphore largeSearchPermits;
+
+    /** When the searches of the last {@link #TARGET_LATENCY} succeeded, in ascending order. */
+    private final Deque<Long> completionNanoTimes = new ArrayDeque<>();
+
+    private int runningCount;
+
+    /** When a request last found at most half of the limit in use. Refusals alone do not reach that level. */
+    private long backlogStartNanoTime;
+
+    QueryAdmission(Scheduler scheduler, long heapBytes) {
+        this.scheduler = scheduler;
+        largeSearchPermits = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_LARGE_SEARCH, 2, 64));
+    }
+
+    /** Runs the steps of a request that have the interactive priority, or throws {@link ErrorCode#OVERLOADED}. */
+    void runInteractiveSearch(Runnable search) {
+        admitRequest();
+        boolean hasSucceeded = false;
+        try {
+            search.run();
+            hasSucceeded = true;
+        } finally {
+            finishRequest(hasSucceeded);
+        }
+    }
+
+    /** Runs the low-priority steps of one query, or throws {@link ErrorCode#OVERLOADED}. */
+    void runLargeSearch(Runnable search) {
+        if (!largeSearchPermits.tryAcquire()) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "this node is at its limit of concurrent large answers; retry later or on another node");
+        }
+        try {
+            search.run();
+        } finally {
+            largeSearchPermits.release();
+        }
+    }
+
+    private synchronized void admitRequest() {
+        long nanoTime = scheduler.getNanoTime();
+        while (!completionNanoTimes.isEmpty() && nanoTime - completionNanoTimes.getFirst() > TARGET_LATENCY.toNanos()) {
+            completionNanoTimes.removeFirst();
+        }
+        int limit = Math.max(MIN_REQUEST_LIMIT, completionNanoTimes.size());
+        if (runningCount <= limit / 2) {
+            backlogStartNanoTime = nanoTime;
+        } else if (runningCount >= limit && nanoTime - backlogStartNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "queries arrive faster than the cluster answers them: this node runs " + runningCount
+                            + " and completed " + completionNanoTimes.size() + " in the last "
+                            + TARGET_LATENCY.toSeconds() + " s; retry later");
+        }
+        runningCount++;
+    }
+
+    private synchronized void finishRequest(boolean hasSucceeded) {
+        runningCount--;
+        if (hasSucceeded) {
+            completionNanoTimes.addLast(scheduler.getNanoTime());
+        }
+    }
+}

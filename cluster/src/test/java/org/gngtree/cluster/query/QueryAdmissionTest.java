@@ -1,0 +1,94 @@
+package org.gngtree.cluster.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.cluster.query.QueryAdmission.MIN_REQUEST_LIMIT;
+
+import java.time.Duration;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.junit.jupiter.api.Test;
+
+/** Nested searches stand for concurrent requests. */
+class QueryAdmissionTest {
+    private static final Duration LONG_BACKLOG = Duration.ofSeconds(3);
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final QueryAdmission admission = new QueryAdmission(scheduler, 1L << 30);
+
+    @Test
+    void admitsABurstAfterAnIdlePeriod() {
+        scheduler.advanceTime(Duration.ofMinutes(1));
+        holdRequests(200, () -> {
+            scheduler.advanceTime(Duration.ofSeconds(1));
+            assertThat(isAdmitted()).isTrue();
+        });
+    }
+
+    @Test
+    void refusesAtTheLimitOnlyWhileTheBacklogLasts() {
+        holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            assertThat(isAdmitted()).isTrue();
+            holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
+            assertThat(isAdmitted()).isTrue();
+        });
+
+        holdRequests(40, () -> assertThat(isAdmitted()).isTrue());
+    }
+
+    @Test
+    void limitFollowsTheRequestsCompletedInTheLastSecond() {
+        holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            for (int index = 0; index < MIN_REQUEST_LIMIT + 5; index++) {
+                admission.runInteractiveSearch(() -> {});
+            }
+            holdRequests(6, () -> assertThat(isAdmitted()).isFalse());
+            scheduler.advanceTime(Duration.ofSeconds(2));
+            holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
+        });
+    }
+
+    @Test
+    void failedSearchesReleaseTheirPermitsAndDoNotRaiseTheLimit() {
+        Runnable failingSearch = () -> {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "injected failure");
+        };
+        holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            for (int index = 0; index < 100; index++) {
+                assertThatThrownBy(() -> admission.runInteractiveSearch(failingSearch)).hasMessage("injected failure");
+                assertThatThrownBy(() -> admission.runLargeSearch(failingSearch)).hasMessage("injected failure");
+            }
+            holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
+        });
+    }
+
+    @Test
+    void largeSearchesHaveTheirOwnLimit() {
+        admission.runLargeSearch(() -> admission.runLargeSearch(() -> {
+            assertThatThrownBy(() -> admission.runLargeSearch(() -> {})).hasMessageContaining("large answers");
+            assertThat(isAdmitted()).isTrue();
+        }));
+    }
+
+    /** Runs {@code action} while {@code requestCount} more requests are running. */
+    private void holdRequests(int requestCount, Runnable action) {
+        if (requestCount == 0) {
+            action.run();
+        } else {
+            admission.runInteractiveSearch(() -> holdRequests(requestCount - 1, action));
+        }
+    }
+
+    private boolean isAdmitted() {
+        try {
+            admission.runInteractiveSearch(() -> {});
+            return true;
+        } catch (ApiException error) {
+            assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+            return false;
+        }
+    }
+}
