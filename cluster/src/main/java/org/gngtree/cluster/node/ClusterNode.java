@@ -20,6 +20,7 @@ import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.QueryService;
 import org.gngtree.cluster.query.SearchService;
 import org.gngtree.cluster.query.ShardCache;
+import org.gngtree.cluster.query.ShardRoles;
 import org.gngtree.cluster.query.VersionLoader;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -54,9 +55,10 @@ public final class ClusterNode {
         BlobTransfer transfer = new BlobTransfer(node, store);
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
-        ShardCache shards = new ShardCache(node, store);
+        ShardRoles shardRoles = new ShardRoles(node);
+        ShardCache shards = new ShardCache(node, store, shardRoles);
         reconciler = new ReplicaReconciler(node, store, transfer, manifests);
-        versionLoader = new VersionLoader(node, store, manifests, shards);
+        versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
         buildServices =

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.gngtree.cluster.catalog.BlobNames;
-import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
@@ -29,22 +28,22 @@ final class RowPreloader {
 
     private final NodeContext node;
     private final BlobStore store;
-    private final ShardCache shards;
+    private final ShardRoles roles;
     private final Map<String, Long> fileSizes = new HashMap<>();
     private final Set<String> loadedNames = new HashSet<>();
 
-    RowPreloader(NodeContext node, BlobStore store, ShardCache shards) {
+    RowPreloader(NodeContext node, BlobStore store, ShardRoles roles) {
         this.node = node;
         this.store = store;
-        this.shards = shards;
+        this.roles = roles;
     }
 
     /** Loads the preferred shards that are not loaded yet, as far as they fit together. Published ones go first. */
     void preloadRows() {
-        Catalog catalog = node.getCatalog();
+
         List<String> names = store.listIntactNames().stream()
-                .filter(name -> BlobNames.isShard(name) && shards.isPreferred(name))
-                .sorted(Comparator.comparing(name -> !catalog.blobs().containsKey(name)))
+                .filter(name -> BlobNames.isShard(name) && roles.isPreferred(name))
+                .sorted(Comparator.comparing(name -> !roles.isPublished(name)))
                 .toList();
         fileSizes.keySet().retainAll(names);
         loadedNames.retainAll(names);

@@ -8,17 +8,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
-import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -29,12 +25,12 @@ import org.gngtree.core.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open shards of this worker.
+ * The open shards of this worker. Thread-safe.
  *
  * <p>The shards of the latest versions and of the running build are opened in advance, so that a new version is ready
- * before it takes traffic. An open shard holds its tree and projected codes. Its full codes, which are three times as large, stay in
- * memory only while the cache is below a limit that leaves room for the next version. Beyond the budget, the least
- * recently used shards are closed, and reopened on demand.
+ * before it takes traffic. An open shard holds its tree and projected codes. Its full codes, which are three times as
+ * large, stay in memory only while the cache is below a limit that leaves room for the next version. Beyond the budget,
+ * the least recently used shards are closed, and reopened on demand.
  */
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
@@ -47,13 +43,15 @@ public final class ShardCache {
 
     private final NodeContext node;
     private final BlobStore store;
+    private final ShardRoles roles;
     private final long budgetBytes;
     private final Memoizer<String, Boolean> openings = new Memoizer<>();
     private final Map<String, Entry> entries = new TreeMap<>();
-    private final Set<String> builtNames = ConcurrentHashMap.newKeySet();
+
     private long residentBytes;
 
-    public ShardCache(NodeContext node, BlobStore store) {
+    public ShardCache(NodeContext node, BlobStore store, ShardRoles roles) {
+        this.roles = roles;
         this.node = node;
         this.store = store;
         this.budgetBytes = node.settings().memoryBytes() / 7 * 3;
@@ -108,27 +106,15 @@ public final class ShardCache {
     }
 
     /** Opens shard {@code name} if necessary, and returns whether that succeeded. */
-    public boolean loadShard(String name) {
+    boolean loadShard(String name) {
         return Tasks.tryAction(
                 "Loading " + name, () -> releaseEntry(acquireEntry(name, Scheduler.WorkClass.BACKGROUND)));
     }
 
-    /** Records that this worker is building shard {@code name}, and will therefore be its first replica. */
-    void markBuiltShard(String name) {
-        builtNames.add(name);
-    }
-
     /** Opens the shards that are about to be searched, and closes the others once they are idle. */
-    public void maintainShards() {
-        Catalog catalog = node.getCatalog();
-        if (!node.catalogClient().isSynchronized()) {
-            return;
-        }
-
-        builtNames.removeIf(name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name)));
+    void maintainShards() {
         SortedSet<String> expectedNames = store.listIntactNames();
-        expectedNames.removeIf(name ->
-                !BlobNames.isShard(name) || !(isServing(name) || catalog.isOwnerActive(BlobNames.getOwnerId(name))));
+        expectedNames.removeIf(name -> !BlobNames.isShard(name) || !roles.isCurrent(name));
         for (Entry entry : listEntries()) {
             boolean isObsolete =
                     !expectedNames.contains(entry.name) && node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
@@ -137,7 +123,7 @@ public final class ShardCache {
             }
         }
         for (Entry entry : listEntries().stream()
-                .sorted(Comparator.comparing(open -> !isPreferred(open.name)))
+                .sorted(Comparator.comparing(open -> !roles.isPreferred(open.name)))
                 .toList()) {
             if (!entry.isResident && expectedNames.contains(entry.name) && fitsCodes(entry.name, entry.codeBytes)) {
                 // Queries keep using the open shard until its replacement is ready.
@@ -153,24 +139,8 @@ public final class ShardCache {
         }
     }
 
-    /** Returns whether this worker is the first healthy replica of shard {@code name} of a latest or upcoming version. */
-    boolean isPreferred(String name) {
-        Blob blob = node.getCatalog().blobs().get(name);
-        return blob == null
-                ? builtNames.contains(name)
-                : isServing(name) && node.peers().orderByHealth(blob.replicas()).indexOf(node.getName()) == 0;
-    }
-
-    private boolean isServing(String name) {
-        long buildId = BlobNames.getOwnerId(name);
-        return node.getCatalog().datasets().values().stream()
-                .flatMap(dataset -> dataset.findLatestVersion().stream())
-                .anyMatch(version -> version.buildId() == buildId);
-    }
-
     private boolean fitsCodes(String name, long codeBytes) {
-        boolean isPublished = node.getCatalog().blobs().containsKey(name);
-        double share = isPreferred(name) ? SERVING_CODE_SHARE : isPublished ? OTHER_CODE_SHARE : 0;
+        double share = roles.isPreferred(name) ? SERVING_CODE_SHARE : roles.isPublished(name) ? OTHER_CODE_SHARE : 0;
         return getResidentBytes() + codeBytes <= budgetBytes * share;
     }
 
@@ -216,11 +186,12 @@ public final class ShardCache {
             Entry previous;
             synchronized (this) {
                 previous = entries.put(name, entry);
+                if (replaced != null) {
+                    entry.hasBeenUsed = true;
+                    entry.lastUseNanoTime = replaced.lastUseNanoTime;
+                }
             }
             if (previous != null) {
-                synchronized (this) {
-                    entry.hasBeenUsed = true;
-                }
                 releaseEntry(previous);
             }
             return true;

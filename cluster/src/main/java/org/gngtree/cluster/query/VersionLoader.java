@@ -34,14 +34,17 @@ public final class VersionLoader {
     private final BlobStore store;
     private final ManifestCache manifests;
     private final ShardCache shards;
+    private final ShardRoles roles;
     private final RowPreloader rowPreloader;
 
-    public VersionLoader(NodeContext node, BlobStore store, ManifestCache manifests, ShardCache shards) {
+    public VersionLoader(
+            NodeContext node, BlobStore store, ManifestCache manifests, ShardCache shards, ShardRoles roles) {
         this.node = node;
         this.store = store;
         this.manifests = manifests;
         this.shards = shards;
-        rowPreloader = new RowPreloader(node, store, shards);
+        this.roles = roles;
+        rowPreloader = new RowPreloader(node, store, roles);
         node.rpc().registerHandler(LOAD, this::loadLocalFiles);
         node.rpc()
                 .registerHandler(
@@ -66,7 +69,7 @@ public final class VersionLoader {
 
     /** Has this worker prepare shard {@code name}, which it is building, to answer queries from the switch on. */
     public void markBuiltShard(String name) {
-        shards.markBuiltShard(name);
+        roles.markBuiltShard(name);
     }
 
     /** Waits until the reachable nodes know {@code revision}. */
@@ -76,7 +79,10 @@ public final class VersionLoader {
 
     /** Opens the files of the latest versions in advance, for example after a restart. */
     public void preloadLatestVersions() {
-        shards.maintainShards();
+        if (node.catalogClient().isSynchronized()) {
+            roles.removeObsoleteMarks();
+            shards.maintainShards();
+        }
         Catalog catalog = node.getCatalog();
         for (Dataset dataset : catalog.datasets().values()) {
             dataset.findLatestVersion()

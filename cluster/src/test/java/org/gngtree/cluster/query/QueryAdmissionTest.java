@@ -58,8 +58,10 @@ class QueryAdmissionTest {
         holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
             scheduler.advanceTime(LONG_BACKLOG);
             for (int index = 0; index < 100; index++) {
-                assertThatThrownBy(() -> admission.runInteractiveSearch(failingSearch)).hasMessage("injected failure");
-                assertThatThrownBy(() -> admission.runLargeSearch(failingSearch)).hasMessage("injected failure");
+                assertThatThrownBy(() -> admission.runInteractiveSearch(failingSearch))
+                        .hasMessage("injected failure");
+                assertThatThrownBy(() -> admission.runLargeSearch(failingSearch))
+                        .hasMessage("injected failure");
             }
             holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
         });
