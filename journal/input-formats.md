@@ -70,3 +70,42 @@ are the Snappy and Zstandard native libraries.
 
 A number is parsed as float64 and then rounded, like a float64 file and a query's coordinates, so that all three agree.
 The decimal mark is decided per file from the first value that cannot be a thousands group, never per value.
+
+## The client's cost of an upload
+
+A 5 GB `.fbin` file through 16 workers took 56 s from a 4-core virtual machine, with 57 s of system time. There the first
+touch of memory costs about 3.6 CPU s per GB, and each packet passes through a user-space tunnel. The rates in the docs had
+been measured with `-Xmx256m`, which hid the first cause below.
+
+Profile with `perf`, `strace` and a GC log: a 2.05 GB file in the page cache, TLS, 16 uploads at a time through two loopback
+workers on three cores, and the client on two other cores with `-XX:MaxRAM=16g -XX:ActiveProcessorCount=4`.
+
+1. **Each chunk was allocated three times**: as floats, as bytes, and by `BodyPublishers.ofByteArray`, which copies the whole
+   body. All three lived long enough to be promoted, and the serial collector grows the old generation instead of collecting
+   it: one full collection in 528, at 5.4 GB. Zeroing new pages was 28% of the samples. The floats and the bytes are now
+   reused, and the body is streamed.
+2. **Half of all writes had 55 bytes.** The HTTP client cuts a body into 16,384 bytes, slightly more than the JDK puts into a
+   TLS 1.3 record, and the remainder became a record and a system call of its own. Pieces 128 bytes shorter reduced the
+   writes from 243,600 to 126,400. Both counts were taken after change 1.
+3. **A late liveness probe cancelled an upload that was advancing**, and the chunk was sent again. This is from reading the code
+   and from a test with a congested fake node; on loopback no chunk was sent twice. Progress of the body now counts as an answer.
+
+Three alternating runs, measured. The three cores of the cluster also limit the elapsed time.
+
+| Version | Elapsed s | User s | System s | Peak resident MiB | Page faults |
+|---|---|---|---|---|---|
+| Before | 17.7, 26.6, 18.1 | 18.9, 19.4, 19.1 | 8.9, 18.3, 8.7 | 6,263 to 6,273 | 1,610,000 |
+| Change 1 | 16.6, 15.7, 15.8 | 19.9, 18.2, 19.1 | 3.9, 3.5, 3.9 | 670 to 680 | 176,000 |
+| Changes 1 to 3 | 14.1, 17.7, 15.2 | 16.2, 16.0, 20.0 | 3.0, 5.8, 3.5 | 681 to 701 | 180,000 |
+
+The first two runs of the old version, on a machine whose memory had not been touched yet, took 43 and 31 s, with 30 and 24 s of
+system time.
+
+| Not adopted | Result |
+|---|---|
+| A fixed young generation, `-Xmn48m` | The same memory and no less CPU time |
+| `jdk.httpclient.bufsize=262144` | 80 to 170 MiB more, and no clear gain; the client still writes one TLS record at a time |
+| `-XX:FreqInlineSize=50 -XX:LoopOptsCount=5` | The compilers are 30% of the CPU time. This saves about 3 s of it, but a 325 MB CSV file took 12.4 and 10.8 s instead of 11.3 and 10.5 |
+| Transparent huge pages | A sixth of the page faults for the same bytes touched, and no clear change in system time. The option exists only on Linux |
+| Direct I/O for the input | Not tried. It would save the first touch of the page cache for a file that is not cached, and read a cached one from disk |
+| Writes larger than one TLS record | Not tried; it needs another HTTP client |

@@ -17,14 +17,16 @@ record ApiCall(
         @Nullable String idempotencyKey,
         boolean longRunning) {
 
-    record Body(String contentType, byte[] bytes) {}
+    /** The first {@code length} elements of {@code bytes}. */
+    record Body(String contentType, byte[] bytes, int length) {}
 
     static ApiCall create(String method, String path) {
         return new ApiCall(method, path, null, null, false);
     }
 
     ApiCall withJson(Object value) {
-        return withBody(new Body("application/json", ApiJson.MAPPER.writeValueAsBytes(value)));
+        byte[] json = ApiJson.MAPPER.writeValueAsBytes(value);
+        return withBody(new Body("application/json", json, json.length));
     }
 
     ApiCall withBody(Body newBody) {

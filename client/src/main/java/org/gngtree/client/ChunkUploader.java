@@ -10,7 +10,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,31 @@ public final class ChunkUploader implements AutoCloseable {
 
     private final long importId;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final BlockingQueue<ClusterApi> idleClients = new ArrayBlockingQueue<>(MAX_UPLOAD_COUNT);
+    private final BlockingQueue<Slot> idleSlots = new ArrayBlockingQueue<>(MAX_UPLOAD_COUNT);
     private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
+
+    /** The endpoint and the buffer of one upload. A new buffer per chunk would make the heap grow to its limit. */
+    private static final class Slot {
+        private final GngTreeClient client;
+        private byte[] buffer = new byte[0];
+
+        Slot(GngTreeClient client) {
+            this.client = client;
+        }
+
+        /** Stores {@code values} at the start of the buffer, and returns their size in bytes. */
+        int encodeValues(FloatBuffer values) {
+            int byteCount = values.remaining() * Float.BYTES;
+            if (buffer.length < byteCount) {
+                buffer = new byte[byteCount];
+            }
+            ByteBuffer.wrap(buffer)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .asFloatBuffer()
+                    .put(values);
+            return byteCount;
+        }
+    }
 
     public ChunkUploader(GngTreeClient client, long importId) {
         this.importId = importId;
@@ -36,7 +58,7 @@ public final class ChunkUploader implements AutoCloseable {
         int uploadCount =
                 Math.clamp(Math.min(client.getEndpointCount(), affordableCount), MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
         for (int index = 0; index < uploadCount; index++) {
-            idleClients.add(client.withFirstEndpoint(index));
+            idleSlots.add(new Slot(client.createView(index)));
         }
     }
 
@@ -47,19 +69,23 @@ public final class ChunkUploader implements AutoCloseable {
      * @throws ApiException if an earlier upload failed
      */
     public void startUpload(int chunkIndex, @Nullable String fileName, FloatBuffer values, List<String> labels) {
-        ClusterApi client = takeClient();
-        byte[] rows = new byte[values.remaining() * Float.BYTES];
-        ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(values);
+        Slot slot = takeSlot();
+        int byteCount = slot.encodeValues(values);
         executor.execute(() -> {
             try {
                 if (!labels.isEmpty()) {
-                    client.uploadLabels(importId, chunkIndex, labels);
+                    slot.client.uploadLabels(importId, chunkIndex, labels);
                 }
-                client.uploadChunk(importId, chunkIndex, fileName, rows);
+                slot.client.uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
             } catch (RuntimeException exception) {
                 recordFailure(exception);
+            } catch (Error error) {
+                recordFailure(
+                        new IllegalStateException("the upload of chunk " + chunkIndex + " failed: " + error, error));
             } finally {
-                idleClients.add(client);
+                // A cancelled attempt may still read the buffer. It is overwritten only if no failure was recorded, and
+                // then the chunk is stored, so the cluster refuses other contents for its index.
+                idleSlots.add(slot);
             }
         });
     }
@@ -87,12 +113,12 @@ public final class ChunkUploader implements AutoCloseable {
         }
     }
 
-    private ClusterApi takeClient() {
+    private Slot takeSlot() {
         try {
             throwFirstFailure();
-            ClusterApi client = idleClients.take();
+            Slot slot = idleSlots.take();
             throwFirstFailure();
-            return client;
+            return slot;
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             ApiException failure = new ApiException(ErrorCode.UNAVAILABLE, "the import was interrupted", exception);

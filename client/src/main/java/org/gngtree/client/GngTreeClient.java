@@ -70,6 +70,10 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
      * itself. Views spread load over the nodes. They share this client's connections and end when it is closed.
      */
     public ClusterApi withFirstEndpoint(int endpointIndex) {
+        return createView(endpointIndex);
+    }
+
+    GngTreeClient createView(int endpointIndex) {
         return new GngTreeClient(sender, caller.withFirstEndpoint(endpointIndex));
     }
 
@@ -85,9 +89,14 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
 
     @Override
     public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
+        uploadChunk(importId, chunkIndex, fileName, rows, rows.length);
+    }
+
+    /** Uploads the first {@code byteCount} bytes of {@code rows}. */
+    void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows, int byteCount) {
         String query = fileName == null ? "" : "?file=" + URLEncoder.encode(fileName, StandardCharsets.UTF_8);
         ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + query);
-        caller.executeCall(call.withBody(new ApiCall.Body("application/octet-stream", rows)));
+        caller.executeCall(call.withBody(new ApiCall.Body("application/octet-stream", rows, byteCount)));
     }
 
     @Override

@@ -51,12 +51,13 @@ final class HttpSender implements AutoCloseable {
         }
     }
 
-    /** Waits for the complete response for as long as the node answers probes within {@code failoverTimeout}. */
+    /** Waits for the complete response for as long as the node accepts more of the body or answers probes within {@code failoverTimeout}. */
     HttpResponse<byte[]> sendWithProbes(URI endpoint, ApiCall call, Duration failoverTimeout)
             throws IOException, InterruptedException {
         Duration probeDelay = failoverTimeout.dividedBy(PROBE_DELAY_DIVISOR);
         long startNanos = System.nanoTime();
-        CompletableFuture<HttpResponse<byte[]>> response = startExchange(endpoint, call);
+        BodyTransfer transfer = new BodyTransfer(call.body());
+        CompletableFuture<HttpResponse<byte[]>> response = startExchange(endpoint, call, transfer);
         try {
             while (!awaitCompletion(response, probeDelay)) {
                 if (!call.longRunning()
@@ -64,7 +65,11 @@ final class HttpSender implements AutoCloseable {
                                 > options.requestTimeout().toNanos()) {
                     throw createTimeoutException(options.requestTimeout());
                 }
-                if (!probeEndpoint(endpoint, response, failoverTimeout.minus(probeDelay))) {
+                // Uploads can saturate the link and delay a probe, so progress before or during the probe counts as an
+                // answer.
+                if (!transfer.pollProgress()
+                        && !probeEndpoint(endpoint, response, failoverTimeout.minus(probeDelay))
+                        && !transfer.pollProgress()) {
                     throw createTimeoutException(failoverTimeout);
                 }
             }
@@ -95,12 +100,14 @@ final class HttpSender implements AutoCloseable {
     }
 
     private CompletableFuture<HttpResponse<byte[]>> startExchange(URI endpoint, ApiCall call) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint + call.path()));
+        return startExchange(endpoint, call, new BodyTransfer(call.body()));
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> startExchange(URI endpoint, ApiCall call, BodyTransfer transfer) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint + call.path()))
+                .method(call.method(), transfer.createPublisher());
         ApiCall.Body body = call.body();
-        if (body == null) {
-            request.method(call.method(), HttpRequest.BodyPublishers.noBody());
-        } else {
-            request.method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body.bytes()));
+        if (body != null) {
             request.header("Content-Type", body.contentType());
         }
         if (options.token() != null) {

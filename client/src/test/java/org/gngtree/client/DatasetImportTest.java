@@ -7,8 +7,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -65,6 +70,37 @@ class DatasetImportTest {
         assertThat(secondNode.getRequests()).isNotEmpty();
         assertThat(controlRequests)
                 .containsExactly("POST /v1/datasets/prints/imports", "POST /v1/imports/9/commit?chunk_count=7");
+    }
+
+    /**
+     * The chunks outnumber the reused buffers, differ in size, and are large enough to be streamed. The first attempt of
+     * each fails, so a retry must still find its rows in the buffer.
+     */
+    @Test
+    void retriesSendTheSameRowsFromReusedBuffers() throws IOException {
+        Map<String, byte[]> expectedChunks = new HashMap<>();
+        Set<String> attemptedChunks = ConcurrentHashMap.newKeySet();
+        FakeNode node = addNode(request ->
+                attemptedChunks.add(request.line()) ? Reply.createError(ErrorCode.UNAVAILABLE, "busy") : STORED);
+        SplittableRandom random = new SplittableRandom(1);
+
+        try (ChunkUploader uploader = new ChunkUploader(cluster.createClient(), 9)) {
+            for (int index = 0; index < 24; index++) {
+                ByteBuffer rows = ByteBuffer.allocate(random.nextInt(1, 100_000) * Float.BYTES)
+                        .order(ByteOrder.LITTLE_ENDIAN);
+                while (rows.hasRemaining()) {
+                    rows.putFloat(random.nextFloat());
+                }
+                expectedChunks.put("PUT /v1/imports/9/chunks/" + index, rows.array());
+                uploader.startUpload(index, null, rows.flip().asFloatBuffer(), List.of());
+            }
+            uploader.finishUploads();
+        }
+
+        assertThat(attemptedChunks).isEqualTo(expectedChunks.keySet());
+        assertThat(node.getRequests())
+                .hasSize(2 * expectedChunks.size())
+                .allSatisfy(request -> assertThat(request.body()).isEqualTo(expectedChunks.get(request.line())));
     }
 
     @Test

@@ -3,7 +3,9 @@ package org.gngtree.client;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +25,7 @@ final class FakeNode implements AutoCloseable {
     private final List<Request> requests = new CopyOnWriteArrayList<>();
     private final Handler handler;
     private volatile boolean paused;
+    private volatile boolean congested;
 
     /** {@code line} is the method and the undecoded target. */
     record Request(String line, Headers headers, byte[] body) {}
@@ -66,10 +69,25 @@ final class FakeNode implements AutoCloseable {
         paused = true;
     }
 
+    /** From now on, reads the first 16 MiB of a body in 4 s and never answers probes, as behind a saturated link. */
+    void simulateCongestion() {
+        congested = true;
+    }
+
     @Override
     public void close() {
         server.stop(0);
         executor.shutdownNow();
+    }
+
+    private byte[] readBody(InputStream input) throws IOException, InterruptedException {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        for (int step = 0; congested && step < 64; step++) {
+            body.write(input.readNBytes(256 << 10));
+            Thread.sleep(63);
+        }
+        input.transferTo(body);
+        return body.toByteArray();
     }
 
     private void handleExchange(HttpExchange exchange) throws IOException {
@@ -77,12 +95,12 @@ final class FakeNode implements AutoCloseable {
             Request request = new Request(
                     exchange.getRequestMethod() + " " + exchange.getRequestURI(),
                     exchange.getRequestHeaders(),
-                    exchange.getRequestBody().readAllBytes());
+                    readBody(exchange.getRequestBody()));
             boolean probe = request.line().equals("GET /v1/node");
             if (!probe) {
                 requests.add(request);
             }
-            if (paused) {
+            if (paused || (congested && probe)) {
                 Thread.sleep(Long.MAX_VALUE);
             }
             Reply reply = probe ? new Reply(200, "{}") : handler.handleRequest(request);

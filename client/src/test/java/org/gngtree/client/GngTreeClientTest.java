@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Iterator;
@@ -16,6 +18,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.client.FakeNode.Reply;
 import org.junit.jupiter.api.AutoClose;
@@ -87,6 +90,34 @@ class GngTreeClientTest {
 
         assertThat(unavailable.getRequests()).hasSize(1);
         assertThat(healthy.getRequests()).hasSize(2);
+    }
+
+    @Test
+    void continuesAnUploadThatAdvancesWhileProbesTimeOut() throws IOException {
+        FakeNode congested = cluster.addNode(_ -> SUCCESS);
+        congested.simulateCongestion();
+        FakeNode healthy = cluster.addNode(_ -> SUCCESS);
+
+        cluster.createClient().uploadChunk(9, 0, null, new byte[ImportSession.MAX_CHUNK_BYTES]);
+
+        assertThat(congested.getRequests()).hasSize(1);
+        assertThat(healthy.getRequests()).isEmpty();
+    }
+
+    @Test
+    void failsOverWhenAnUploadStalls() throws IOException {
+        // The kernel accepts the connection and the first bytes, but nothing reads them.
+        try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"))) {
+            FakeNode healthy = cluster.addNode(_ -> SUCCESS);
+            List<String> endpoints = List.of("http://127.0.0.1:" + paused.getLocalPort(), healthy.getEndpoint());
+
+            try (GngTreeClient client = new GngTreeClient(ClientOptions.create(endpoints))) {
+                client.uploadChunk(9, 0, null, new byte[ImportSession.MAX_CHUNK_BYTES]);
+            }
+
+            assertThat(healthy.getRequests()).hasSize(1);
+            assertThat(healthy.getRequests().getFirst().body().length).isEqualTo(ImportSession.MAX_CHUNK_BYTES);
+        }
     }
 
     @Test

@@ -26,6 +26,11 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
         return Math.toIntExact(firstIndex + Math.ceilDiv(rowCount, chunkRowCount));
     }
 
+    /** Returns the number of rows in chunk {@code index}. */
+    public int getRowCount(int index) {
+        return (int) Math.min(chunkRowCount, rowCount - getFirstRow(index));
+    }
+
     /** Returns the file's chunk indexes in ascending order, except {@code storedIndexes}. */
     public List<Integer> listMissingIndexes(Set<Integer> storedIndexes) {
         return IntStream.range(firstIndex, getEndIndex())
@@ -36,10 +41,15 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
 
     /** Reads chunk {@code index}, which must follow the chunks that {@code cursor} has read. */
     public Chunk readChunk(VectorFile.RowCursor cursor, int index, int maxLabelBytes) throws IOException {
-        long firstRow = (long) (index - firstIndex) * chunkRowCount;
-        int count = (int) Math.min(chunkRowCount, rowCount - firstRow);
-        float[] values = new float[count * cursor.getFile().dimension()];
-        List<String> labels = cursor.readRows(firstRow, count, values, 0);
+        float[] values = new float[getRowCount(index) * cursor.getFile().dimension()];
+        return new Chunk(values, readRows(cursor, index, maxLabelBytes, values));
+    }
+
+    /** Like {@link #readChunk}, but stores the rows at the start of {@code destination} and returns their labels. */
+    public List<String> readRows(VectorFile.RowCursor cursor, int index, int maxLabelBytes, float[] destination)
+            throws IOException {
+        long firstRow = getFirstRow(index);
+        List<String> labels = cursor.readRows(firstRow, getRowCount(index), destination, 0);
         cursor.checkUnchanged();
         for (int row = 0; row < labels.size(); row++) {
             int labelBytes = labels.get(row).getBytes(StandardCharsets.UTF_8).length;
@@ -50,6 +60,10 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
                         "has a label of " + labelBytes + " bytes; the limit is " + maxLabelBytes);
             }
         }
-        return new Chunk(values, labels);
+        return labels;
+    }
+
+    private long getFirstRow(int index) {
+        return (long) (index - firstIndex) * chunkRowCount;
     }
 }

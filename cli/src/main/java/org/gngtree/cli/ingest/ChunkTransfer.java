@@ -56,6 +56,10 @@ final class ChunkTransfer {
     /** Reads the files in this process. */
     void uploadChunks() throws IOException {
         Set<Integer> storedIndexes = Set.copyOf(session.storedChunkIndexes());
+        int dimension = files.getFirst().dimension();
+        long maxFileRowCount =
+                files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
+        float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
         long startNanos = System.nanoTime();
         try (ChunkUploader uploader = new ChunkUploader(client, session.id());
                 ProgressBar progressBar = console.startProgressBar("import")) {
@@ -63,9 +67,9 @@ final class ChunkTransfer {
                 FileChunks chunks = plan.get(fileIndex);
                 try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor()) {
                     for (int index : chunks.listMissingIndexes(storedIndexes)) {
-                        FileChunks.Chunk chunk = chunks.readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES);
-                        uploader.startUpload(
-                                index, names.get(fileIndex), FloatBuffer.wrap(chunk.values()), chunk.labels());
+                        List<String> labels = chunks.readRows(cursor, index, ChunkLabels.MAX_LABEL_BYTES, values);
+                        FloatBuffer rows = FloatBuffer.wrap(values, 0, chunks.getRowCount(index) * dimension);
+                        uploader.startUpload(index, names.get(fileIndex), rows, labels);
                         if (System.nanoTime() - startNanos > PROGRESS_INTERVAL.toNanos()) {
                             reportProgress(progressBar, index);
                         }
