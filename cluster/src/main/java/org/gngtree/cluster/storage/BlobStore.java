@@ -4,11 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -36,15 +32,14 @@ public final class BlobStore {
     private final Disk disk;
     private final Scheduler scheduler;
     private final long reservedBytes;
-    private final Map<String, IntactFile> intactFiles = new ConcurrentHashMap<>();
-    private final AtomicLong changeCount = new AtomicLong();
-    private final AtomicLong lastGeneration = new AtomicLong();
+    private final IntactFiles intactFiles;
 
     /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
     public BlobStore(Disk disk, Scheduler scheduler, long reservedBytes) {
         this.disk = disk;
         this.scheduler = scheduler;
         this.reservedBytes = reservedBytes;
+        this.intactFiles = new IntactFiles(disk);
     }
 
     /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
@@ -54,8 +49,8 @@ public final class BlobStore {
                 if (name.startsWith(TEMPORARY_PREFIX)) {
                     disk.deleteFile(name);
                 } else if (BlobNames.isBlobName(name)) {
-                    try (ByteSource source = disk.openFile(name)) {
-                        markIntact(name, source.getSize());
+                    try {
+                        intactFiles.addFile(name);
                     } catch (IOException error) {
                         LOG.warn("File {} is unreadable: {}", name, error.toString());
                     }
@@ -69,24 +64,22 @@ public final class BlobStore {
 
     /** Returns whether {@code blob} is present with the right size and has not failed a read. */
     public boolean hasBlob(Blob blob) {
-        IntactFile file = intactFiles.get(blob.name());
-        return file != null && file.size() == blob.size();
+        return intactFiles.hasFile(blob.name(), blob.size());
     }
 
     /** Returns a number that changes when file {@code name} is replaced, deleted or found damaged. */
     public long getGeneration(String name) {
-        IntactFile file = intactFiles.get(name);
-        return file == null ? 0 : file.generation();
+        return intactFiles.getGeneration(name);
     }
 
     /** Returns the names of the files that have not failed a read. */
     public SortedSet<String> listIntactNames() {
-        return new TreeSet<>(intactFiles.keySet());
+        return intactFiles.listNames();
     }
 
     /** Returns a number that changes whenever a file is added, removed or found damaged. */
     public long getChangeCount() {
-        return changeCount.get();
+        return intactFiles.getChangeCount();
     }
 
     /** Returns the free space above the reserve. */
@@ -127,6 +120,7 @@ public final class BlobStore {
     private <T> T useBlob(
             String name, Scheduler.WorkClass workClass, Scheduler.Work<ByteSource> opener, FileReader<T> reader) {
         return scheduler.runWork(workClass, () -> {
+            long generation = intactFiles.getGeneration(name);
             ByteSource source = null;
             try {
                 source = opener.run();
@@ -142,7 +136,7 @@ public final class BlobStore {
                 if (error instanceof RuntimeException && !(error instanceof UncheckedIOException)) {
                     throw error;
                 }
-                markDamaged(name, error.toString());
+                intactFiles.markDamaged(name, generation, error.toString());
                 throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
             }
         });
@@ -165,7 +159,7 @@ public final class BlobStore {
                     }
                     if (!hasBlob(blob)) {
                         disk.syncDirectory();
-                        markIntact(blob.name(), blob.size());
+                        intactFiles.addFile(blob.name());
                     }
                     return true;
                 }));
@@ -183,7 +177,7 @@ public final class BlobStore {
     public TemporaryFile createTemporaryFile(long expectedBytes) {
         checkSpace(expectedBytes);
         String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
-        return new TemporaryFile(disk, scheduler, name, this::markIntact);
+        return new TemporaryFile(disk, scheduler, name, intactFiles);
     }
 
     /** Throws unless {@code expectedBytes} are usable. */
@@ -199,10 +193,7 @@ public final class BlobStore {
 
     /** Records that file {@code name} failed a read, so that it is checked and fetched again. */
     public void markDamaged(String name, String reason) {
-        if (intactFiles.remove(name) != null) {
-            changeCount.incrementAndGet();
-            LOG.warn("File {} is damaged: {}", name, reason);
-        }
+        intactFiles.markDamaged(name, intactFiles.getGeneration(name), reason);
     }
 
     List<String> listBlobFiles() {
@@ -213,19 +204,10 @@ public final class BlobStore {
 
     void deleteBlob(String name) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            disk.deleteFile(name);
+            intactFiles.deleteFile(name);
             return true;
         });
-        intactFiles.remove(name);
-        changeCount.incrementAndGet();
     }
-
-    private void markIntact(String name, long size) {
-        intactFiles.put(name, new IntactFile(size, lastGeneration.incrementAndGet()));
-        changeCount.incrementAndGet();
-    }
-
-    private record IntactFile(long size, long generation) {}
 
     /** Reads an open file. */
     @FunctionalInterface

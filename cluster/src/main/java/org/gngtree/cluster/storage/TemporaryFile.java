@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
@@ -18,17 +17,16 @@ public final class TemporaryFile implements AutoCloseable {
     private final Disk disk;
     private final Scheduler scheduler;
     private final String temporaryName;
-    private final ObjLongConsumer<String> commitListener;
+    private final IntactFiles intactFiles;
     private final Disk.WritableFile file;
     private final CRC32C checksum = new CRC32C();
     private long size;
 
-    /** Creates the file. {@code commitListener} receives its final name and its size once it is durable. */
-    TemporaryFile(Disk disk, Scheduler scheduler, String temporaryName, ObjLongConsumer<String> commitListener) {
+    TemporaryFile(Disk disk, Scheduler scheduler, String temporaryName, IntactFiles intactFiles) {
         this.disk = disk;
         this.scheduler = scheduler;
         this.temporaryName = temporaryName;
-        this.commitListener = commitListener;
+        this.intactFiles = intactFiles;
         this.file = scheduler.runWork(Scheduler.WorkClass.DISK, () -> disk.createFile(temporaryName));
     }
 
@@ -66,9 +64,9 @@ public final class TemporaryFile implements AutoCloseable {
             file.syncContents();
             disk.renameFile(temporaryName, name);
             disk.syncDirectory();
+            intactFiles.addFile(name);
             return true;
         });
-        commitListener.accept(name, size);
         return new Blob(name, size, (int) checksum.getValue(), List.of(), 0);
     }
 
