@@ -38,12 +38,16 @@ final class ScriptedCluster {
     private final EventLoop loop = new EventLoop(1, null);
 
     ScriptedCluster() {
+        this(NodeFactory.PRODUCTION);
+    }
+
+    ScriptedCluster(NodeFactory nodeFactory) {
         ClusterSettings settings = ClusterSettings.createDefault(
                         List.of("coordinator-0", "coordinator-1", "coordinator-2"), 5, 1L << 30)
                 .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));
         ClusterShape shape =
                 new ClusterShape(3, 5, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
-        cluster = new SimulatedCluster(loop, shape, NodeFactory.PRODUCTION);
+        cluster = new SimulatedCluster(loop, shape, nodeFactory);
         FileMonitor fileMonitor = new FileMonitor(cluster);
         cluster.addListener(fileMonitor);
         client = new Client(cluster);

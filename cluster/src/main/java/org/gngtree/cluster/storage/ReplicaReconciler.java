@@ -1,5 +1,6 @@
 package org.gngtree.cluster.storage;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +18,8 @@ import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the files of this node match the catalog: it fetches the replicas that are placed here, deletes the files that
@@ -26,6 +29,8 @@ import org.gngtree.cluster.runtime.Tasks;
  * deleted on the strength of an older one, and the leader can rely on reports when it drops another replica.
  */
 public final class ReplicaReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
+
     /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
 
@@ -73,7 +78,9 @@ public final class ReplicaReconciler {
         if (catalog.revision() != report.reconciledRevision()
                 || changeCount != reconciledChangeCount
                 || !unreferencedNanoTimes.isEmpty()) {
-            deleteUnreferencedFiles(catalog);
+            // A failed disk must not prevent the report, which makes the leader repair its files.
+            boolean isListed = Tasks.tryAction("Listing files", () -> deleteUnreferencedFiles(catalog));
+            reconciledChangeCount = isListed ? changeCount : -1;
             unlistedBlobs = store.listIntactNames().stream()
                     .filter(name -> isUnlistedCopy(catalog, name))
                     .collect(Collectors.toCollection(TreeSet::new));
@@ -84,13 +91,28 @@ public final class ReplicaReconciler {
             manifests.evictManifests(catalog);
             node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
         }
-        report = new Heartbeat(node.getName(), store.getUsableBytes(), catalog.revision(), missingBlobs, unlistedBlobs);
-        reconciledChangeCount = changeCount;
+        long usableBytes = measureUsableBytes(!missingBlobs.isEmpty());
+        report = new Heartbeat(node.getName(), usableBytes, catalog.revision(), missingBlobs, unlistedBlobs);
+    }
+
+    /** Returns 0 for a disk that has failed or is read-only, so that the leader places the missing files elsewhere. */
+    private long measureUsableBytes(boolean hasMissingBlobs) {
+        try {
+            if (hasMissingBlobs) {
+                store.createTemporaryFile(0).close();
+            }
+            return store.getUsableBytes();
+        } catch (UncheckedIOException error) {
+            if (report.usableDiskBytes() > 0) {
+                LOG.warn("The disk accepts no files: {}", String.valueOf(error.getCause()));
+            }
+            return 0;
+        }
     }
 
     private void deleteUnreferencedFiles(Catalog catalog) {
         Map<String, Long> previousNanoTimes = unreferencedNanoTimes;
-        Map<String, Long> nanoTimes = new HashMap<>();
+        unreferencedNanoTimes = new HashMap<>();
         for (String name : store.listBlobFiles()) {
             if (!isReferenced(catalog, name)) {
                 long nanoTime = node.scheduler().getNanoTime();
@@ -98,14 +120,12 @@ public final class ReplicaReconciler {
                 if (node.catalogClient().hasLeaderContact() || !isUnlistedCopy(catalog, name)) {
                     nanoTime = previousNanoTimes.getOrDefault(name, nanoTime);
                 }
-                if (wasNeverPublished(catalog, name) || node.tasks().hasElapsed(nanoTime, DELETION_DELAY)) {
-                    store.deleteBlob(name);
-                } else {
-                    nanoTimes.put(name, nanoTime);
+                boolean isDue = wasNeverPublished(catalog, name) || node.tasks().hasElapsed(nanoTime, DELETION_DELAY);
+                if (!isDue || !Tasks.tryAction("Deleting " + name, () -> store.deleteBlob(name))) {
+                    unreferencedNanoTimes.put(name, nanoTime);
                 }
             }
         }
-        unreferencedNanoTimes = nanoTimes;
     }
 
     /** A lagging catalog errs on the safe side: it knows neither the newer owners nor that an owner has finished. */

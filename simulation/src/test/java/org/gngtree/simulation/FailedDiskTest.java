@@ -1,0 +1,89 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** The disk of a worker fails while its process keeps sending heartbeats. Its replica must be recreated elsewhere. */
+class FailedDiskTest {
+    private static final List<String> WRITE_METHODS = List.of("createFile", "renameFile", "deleteFile");
+    private static final List<String> READ_METHODS = List.of("openFile", "openUncached", "listFiles", "getUsableBytes");
+
+    private final Set<String> failingMethods = new HashSet<>();
+    private String failedWorker = "";
+    private final ScriptedCluster scripted =
+            new ScriptedCluster((descriptor, settings, runtime, log) -> NodeFactory.PRODUCTION.startNode(
+                    descriptor,
+                    settings,
+                    new NodeRuntime(
+                            runtime.scheduler(), runtime.transport(), wrapDisk(descriptor.name(), runtime.disk())),
+                    log));
+
+    @Test
+    void replacesAReplicaOnADiskThatFailsEveryOperation() {
+        scripted.runScenario(() -> {
+            importChunk();
+            failingMethods.addAll(WRITE_METHODS);
+            failingMethods.addAll(READ_METHODS);
+            checkReplicaIsReplaced();
+        });
+    }
+
+    @Test
+    void replacesADamagedReplicaOnAReadOnlyDisk() {
+        scripted.runScenario(() -> {
+            SimulatedNode holder = importChunk();
+            failingMethods.addAll(WRITE_METHODS);
+            holder.getMachine()
+                    .getDisk()
+                    .getFiles()
+                    .get(scripted.findFirstChunk().name())
+                    .invertByte(0);
+            checkReplicaIsReplaced();
+        });
+    }
+
+    /** Returns the holder of the chunk whose disk will fail. */
+    private SimulatedNode importChunk() {
+        scripted.importer.uploadFiles(1000, false);
+        scripted.convergence.awaitStorage();
+        SimulatedNode holder = scripted.listHolders(scripted.findFirstChunk()).getFirst();
+        failedWorker = holder.getName();
+        return holder;
+    }
+
+    private void checkReplicaIsReplaced() {
+        scripted.client.sleep(Duration.ofMinutes(5));
+        Blob chunk = scripted.findFirstChunk();
+        assertThat(chunk.replicas()).hasSize(3).doesNotContain(failedWorker);
+
+        failingMethods.clear();
+        scripted.convergence.awaitStorage();
+    }
+
+    private Disk wrapDisk(String nodeName, Disk disk) {
+        return (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (nodeName.equals(failedWorker) && failingMethods.contains(method.getName())) {
+                        throw new IOException("Input/output error");
+                    }
+                    try {
+                        return method.invoke(disk, arguments);
+                    } catch (InvocationTargetException error) {
+                        throw error.getCause();
+                    }
+                });
+    }
+}
