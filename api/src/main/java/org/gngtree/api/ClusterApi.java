@@ -122,5 +122,5 @@ public interface ClusterApi {
     void setDraining(String worker, boolean draining, @Nullable String idempotencyKey);
 
     /** {@code DELETE /v1/nodes/{name}}: forgets a stopped node, and declares the data on its disk lost. */
-    void removeNode(String node);
+    void removeNode(String node, @Nullable String idempotencyKey);
 }

@@ -75,7 +75,8 @@ class ReturningWorkerTest {
     private void removeWorkers(List<SimulatedNode> workers) {
         workers.forEach(worker -> worker.getMachine().killProcess());
         scripted.client.sleep(Duration.ofSeconds(10));
-        workers.forEach(worker -> scripted.client.runWithRetries("remove", api -> api.removeNode(worker.getName())));
+        workers.forEach(worker ->
+                scripted.client.runWithRetries("remove", api -> api.removeNode(worker.getName(), worker.getName())));
     }
 
     private void checkInputIsRestored() {

@@ -52,7 +52,22 @@ public final class MemberCommands {
         }
     }
 
-    /** Forgets a node and its replicas. */
+    /** Forgets a node and its replicas. The key stops a delayed duplicate from removing a later node of that name. */
+    public record RemoveNodeOnce(String key, String node) implements Command {
+        private static final String KEY_PREFIX = "node-removal/";
+
+        /** Returns whether {@code catalog} has applied a removal with this key, so that this one changes no member. */
+        public boolean isKeyUsedIn(Catalog catalog) {
+            return catalog.idempotentResults().containsKey(KEY_PREFIX + key);
+        }
+
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            return editor.applyOnce(KEY_PREFIX + key, "removing " + node, () -> new RemoveNode(node).applyTo(editor));
+        }
+    }
+
+    /** The effect of {@link RemoveNodeOnce}. Stored logs contain it as a command of its own. */
     public record RemoveNode(String node) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {

@@ -6,6 +6,7 @@ import org.gngtree.api.ClusterStatus;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,8 @@ public final class LeaderMethods {
             RpcMethod.define("leader.register", RpcMethod.Purpose.CONTROL, TIMEOUT, Registration.class, Long.class);
     public static final RpcMethod<Boolean, ClusterStatus> GET_STATUS =
             RpcMethod.define("leader.status", RpcMethod.Purpose.CONTROL, TIMEOUT, Boolean.class, ClusterStatus.class);
-    public static final RpcMethod<String, Boolean> REMOVE_NODE =
-            RpcMethod.define("leader.remove-node", RpcMethod.Purpose.CONTROL, TIMEOUT, String.class, Boolean.class);
+    public static final RpcMethod<MemberCommands.RemoveNodeOnce, Long> REMOVE_NODE = RpcMethod.define(
+            "leader.remove-node", RpcMethod.Purpose.CONTROL, TIMEOUT, MemberCommands.RemoveNodeOnce.class, Long.class);
 
     private LeaderMethods() {}
 

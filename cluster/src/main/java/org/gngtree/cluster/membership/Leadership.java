@@ -120,20 +120,20 @@ public final class Leadership {
     }
 
     /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
-    public boolean removeNode(String name) {
+    public long removeNode(MemberCommands.RemoveNodeOnce command) {
         awaitLog(log.awaitReadBarrier());
-        Member member = getCatalog().members().get(name);
-        if (member == null) {
-            return false;
+        Catalog catalog = getCatalog();
+        if (!command.isKeyUsedIn(catalog)) {
+            String name = command.node();
+            Member member = catalog.requireMember(name);
+            if (!isSilent(name)) {
+                throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
+            }
+            if (member.descriptor().role() == NodeRole.COORDINATOR) {
+                awaitLog(log.removeMember(name));
+            }
         }
-        if (!isSilent(name)) {
-            throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
-        }
-        if (member.descriptor().role() == NodeRole.COORDINATOR) {
-            awaitLog(log.removeMember(name));
-        }
-        commitCommand(new MemberCommands.RemoveNode(name));
-        return true;
+        return commitCommand(command);
     }
 
     /** Recomputes the set of silent nodes that sync replies carry. */

@@ -65,7 +65,7 @@ final class Coordinator {
                 LeaderMethods.GET_STATUS,
                 request -> ClusterInspector.describeCluster(node.getName(), requireLeadership(), replicator));
         rpc.registerHandler(
-                LeaderMethods.REMOVE_NODE, name -> requireLeadership().removeNode(name));
+                LeaderMethods.REMOVE_NODE, command -> requireLeadership().removeNode(command));
     }
 
     void start() {

@@ -79,7 +79,7 @@ class ApiRoutesTest {
                     GET /v1/datasets/d/tree?path=1.2&version=3 | '' | 200 | getTreeNode["d",3,"1.2"]
                     GET /v1/cluster/query-statistics/ | '' | 200 | getQueryStatistics
                     GET /v1/datasets/a+b;c | '' | 200 | getDataset["a+b;c"]
-                    DELETE /v1/nodes/w | '' | 204 | removeNode["w"]
+                    DELETE /v1/nodes/w | '' | 204 | removeNode["w","key"]
                     """)
     void callsTheOperationOfEachRoute(String requestLine, String body, int expectedStatus, String expectedCall) {
         HttpResponse<String> response = fixture.sendRequest(requestLine, body, "Idempotency-Key", "key");

@@ -270,7 +270,7 @@ public final class Faults {
         // The leader refuses until the worker has been silent for a while, and a delayed registration may undo it.
         do {
             try {
-                client.runWithRetries("remove " + name, api -> api.removeNode(name));
+                client.runWithRetries("remove " + name, api -> api.removeNode(name, null));
             } catch (ApiException error) {
                 if (error.getCode() != ErrorCode.CONFLICT && error.getCode() != ErrorCode.NOT_FOUND) {
                     throw error;

@@ -1,0 +1,55 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** A removal is repeated with its idempotency key at each stage of a worker's return under the same name. */
+class NodeRemovalTest {
+    private final ScriptedCluster scripted = new ScriptedCluster();
+
+    @Test
+    void duplicateDoesNotRemoveAWorkerThatRegisteredAgain() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(1000, false);
+            SimulatedNode worker =
+                    scripted.cluster.listNodes(SimulatedNode::isWorker).getFirst();
+            stopWorker(worker);
+            removeNode(worker, "first");
+            removeNode(worker, "first");
+            assertThat(isMember(worker)).isFalse();
+            assertThatThrownBy(() -> removeNode(worker, "second")).hasMessageContaining("does not exist");
+
+            scripted.cluster.startNode(worker);
+            scripted.convergence.awaitNodes();
+            removeNode(worker, "first");
+            assertThatThrownBy(() -> removeNode(worker, "second")).hasMessageContaining("still running");
+
+            stopWorker(worker);
+            removeNode(worker, "first");
+            assertThat(isMember(worker)).isTrue();
+            assertThatThrownBy(() -> removeNode(
+                            scripted.cluster.listNodes(SimulatedNode::isWorker).getLast(), "first"))
+                    .hasMessageContaining("already used for removing " + worker.getName());
+
+            removeNode(worker, "second");
+            assertThat(isMember(worker)).isFalse();
+        });
+    }
+
+    private void stopWorker(SimulatedNode worker) {
+        worker.getMachine().killProcess();
+        scripted.client.sleep(Duration.ofSeconds(10));
+    }
+
+    private void removeNode(SimulatedNode node, String idempotencyKey) {
+        scripted.client.runWithRetries("remove", api -> api.removeNode(node.getName(), idempotencyKey));
+    }
+
+    private boolean isMember(SimulatedNode node) {
+        return scripted.cluster.getCommittedCatalog().members().containsKey(node.getName());
+    }
+}
