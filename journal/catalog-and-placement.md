@@ -46,3 +46,17 @@ targets add further triples, which nothing merges back.
 
 Workers are sorted by zone and name and cut into three strata, and a copyset takes one from each. Random triples were
 rejected because about two of 267 would fall within some run of 20 neighbouring names.
+
+## Failures: reports that counted a replica which did not exist
+
+The leader drops a replica on the strength of the other workers' reports, and repairs only what a report lists as missing.
+A review found three ways for a report to be wrong. The random simulation had found none: its disks never return `EIO`, and
+the first needs a deletion that overlaps a check or a commit of the same file.
+
+| Cause | Effect | Fix | Test |
+|---|---|---|---|
+| A check or a commit listed its file as intact after a concurrent deletion | If the file was placed there later, the worker confirmed it without fetching it, until the next read or scrub | `IntactFiles` lists a file only if it exists, under the lock that deletions take | `BlobStoreTest` |
+| An I/O error ended the reconciliation before its report | A worker with a failed disk sent its last healthy report forever | The report no longer depends on listing or deleting | `FailedDiskTest` |
+| A read-only disk has free space | The leader waited forever for the worker to fetch a damaged file again | While a file is missing, each pass creates an empty one, and reports no space if that fails | `FailedDiskTest` |
+
+A disk that hangs is still not detected. Timing out the report would also condemn a slow disk, and was not tried.
