@@ -293,11 +293,14 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     /** Like {@link #removeNode(String, String)}, with a generated key. */
-public void removeNode(String node) { removeNode(node, null); }
+    public void removeNode(String node) {
+        removeNode(node, null);
+    }
 
-@Override
-public void removeNode(String node, @Nullable String idempotencyKey) {
-caller.executeCall(ApiCall.create("DELETE", "/v1/nodes/" + encodeName(node)).withIdempotencyKey(idempotencyKey));
+    @Override
+    public void removeNode(String node, @Nullable String idempotencyKey) {
+        caller.executeCall(
+                ApiCall.create("DELETE", "/v1/nodes/" + encodeName(node)).withIdempotencyKey(idempotencyKey));
     }
 
     /** Closes the connections. Calls in progress fail. */

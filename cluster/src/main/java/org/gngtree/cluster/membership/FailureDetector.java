@@ -43,8 +43,7 @@ final class FailureDetector {
         String name = heartbeat.node();
         if (silentNodes.contains(name)) {
             if (getSilenceNanos(name, nanoTime) > repairDelayNanos) {
-                // After a long outage the nodes return one by one, and the first must not receive the files of the
-                // rest.
+                // After a long outage the nodes return one by one, and the first must not get the others' files.
                 repairResumeNanoTime = nanoTime + extendedTimeoutNanos;
             }
             Set<String> remaining = new TreeSet<>(silentNodes);

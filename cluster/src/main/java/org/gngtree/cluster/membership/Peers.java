@@ -80,13 +80,12 @@ public final class Peers {
     public boolean isSuspected(String node) {
         Long failureNanoTime = failureNanoTimes.get(node);
         return catalogClient.isSilent(node)
-                || (failureNanoTime != null
-                        && scheduler.getNanoTime() - failureNanoTime
-                                < SUSPICION_DURATION.toNanos()
-                                        + 2
-                                                * catalogClient
-                                                        .getHeartbeatInterval()
-                                                        .toNanos());
+                || (failureNanoTime != null && scheduler.getNanoTime() - failureNanoTime < getSuspicionNanos());
+    }
+
+    private long getSuspicionNanos() {
+        return SUSPICION_DURATION.toNanos()
+                + 2 * catalogClient.getHeartbeatInterval().toNanos();
     }
 
     /** Returns whether {@code node} is suspected or slow. */

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.SortedMap;
 import org.gngtree.api.QueryStatistics;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.rpc.Scatter;
 
 /** Gathers the {@link QueryCounters} of all reachable nodes. */
 public final class QueryStatisticsCollector {
@@ -27,7 +27,7 @@ public final class QueryStatisticsCollector {
         List<String> names = node.getCatalog().members().keySet().stream()
                 .filter(name -> !node.catalogClient().isSilent(name))
                 .toList();
-        SortedMap<String, QueryStatistics.Node> replies = Scatter.callEach(
+        SortedMap<String, QueryStatistics.Node> replies = Broadcast.callEach(
                 node.scheduler(), STRAGGLER_POLICY, names, name -> node.peers().callNode(name, READ_COUNTERS, true));
         return new QueryStatistics(QueryCounters.BUCKET_UPPER_BOUNDS_SECONDS, List.copyOf(replies.values()));
     }

@@ -89,17 +89,10 @@ public final class ClusterNode {
                 node.tasks().sleep(MAINTENANCE_INTERVAL);
             }
             reconciler.start();
-            node.tasks().repeatWhile("Sampling usage", () -> true, MAINTENANCE_INTERVAL, recorder::sampleActiveBuild);
+            startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             node.scheduler().startThread(this::sendHeartbeats);
-            node.tasks()
-                    .repeatWhile(
-                            "Loading versions", () -> true, MAINTENANCE_INTERVAL, versionLoader::preloadLatestVersions);
-            node.tasks()
-                    .repeatWhile(
-                            "Discarding workspaces",
-                            () -> true,
-                            MAINTENANCE_INTERVAL,
-                            buildServices::discardUnusedWorkspaces);
+            startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
+            startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;
         });
         node.rpc().startListening(recovery);
@@ -115,6 +108,10 @@ public final class ClusterNode {
     /** Returns the counters in which the server that receives queries records them. */
     public QueryCounters getQueryCounters() {
         return queryCounters;
+    }
+
+    private void startMaintenance(String description, Runnable action) {
+        node.tasks().repeatWhile(description, () -> true, MAINTENANCE_INTERVAL, action);
     }
 
     /** A coordinator keeps the shortest interval, because the leader's builds use the view of its own node. */

@@ -74,15 +74,15 @@ final class NodeApi implements ClusterApi {
             TreeBrowser treeBrowser,
             QueryStatisticsCollector queryStatistics,
             @Nullable Coordinator coordinator) {
-        this.profiler = profiler;
-        this.treeBrowser = treeBrowser;
-        this.queryStatistics = queryStatistics;
         this.node = node;
         this.catalogClient = node.catalogClient();
         this.ingest = ingest;
         this.queries = queries;
         this.verifier = verifier;
         this.versionLoader = versionLoader;
+        this.profiler = profiler;
+        this.treeBrowser = treeBrowser;
+        this.queryStatistics = queryStatistics;
         this.coordinator = coordinator;
     }
 

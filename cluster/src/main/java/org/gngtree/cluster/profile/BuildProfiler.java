@@ -19,9 +19,9 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.rpc.Scatter;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the recordings of all reachable nodes. Times travel relative to the present, so no clocks need agree. */
@@ -140,7 +140,7 @@ public final class BuildProfiler {
                         && !node.catalogClient().isSilent(descriptor.name()))
                 .map(NodeDescriptor::name)
                 .toList();
-        return Scatter.callEach(node.scheduler(), STRAGGLER_POLICY, names, call);
+        return Broadcast.callEach(node.scheduler(), STRAGGLER_POLICY, names, call);
     }
 
     private List<Interval> toLocalTime(List<Interval> intervals) {

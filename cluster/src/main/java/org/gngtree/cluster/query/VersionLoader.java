@@ -14,9 +14,9 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
@@ -97,7 +97,7 @@ public final class VersionLoader {
         List<String> names = node.getCatalog().members().keySet().stream()
                 .filter(name -> !node.catalogClient().isSilent(name))
                 .toList();
-        return Scatter.callEach(
+        return Broadcast.callEach(
                 node.scheduler(),
                 STRAGGLER_POLICY,
                 names,

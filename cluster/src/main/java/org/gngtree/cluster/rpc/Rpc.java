@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Tasks;
@@ -29,8 +28,8 @@ public final class Rpc {
     private final Tasks tasks;
     private final Semaphore replyPermits = new Semaphore(MAX_PRODUCER_COUNT, true);
     private final TrafficMeter trafficMeter = new TrafficMeter();
-    private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
-    private final Map<String, Function<byte[], CompletableFuture<byte[]>>> asyncHandlers = new ConcurrentHashMap<>();
+
+    private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
 
     public Rpc(String localAddress, Transport transport, Tasks tasks) {
         this.localAddress = localAddress;
@@ -55,21 +54,24 @@ public final class Rpc {
         return trafficMeter;
     }
 
+    /** Registers a handler that may block. */
     public <Q, R> void registerHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
         Function<byte[], byte[]> chain = method.requestCodec()
                 .decoder()
                 .andThen(handler)
                 .andThen(method.replyCodec().encoder());
-        handlers.put(method.name(), request -> {
-            byte[] reply = chain.apply(request);
-            trafficMeter.addBulkBytes(method, reply.length, request.length);
-            return reply;
-        });
+        handlers.put(
+                method.name(),
+                request -> tasks.forkTask(() -> {
+                    byte[] reply = chain.apply(request);
+                    trafficMeter.addBulkBytes(method, reply.length, request.length);
+                    return reply;
+                }));
     }
 
     /** Registers a handler that runs on the transport's thread, so it must not block. Its traffic is not metered. */
     public <Q, R> void registerAsyncHandler(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        asyncHandlers.put(
+        handlers.put(
                 method.name(),
                 request -> handler.apply(method.requestCodec().decoder().apply(request))
                         .thenApply(method.replyCodec().encoder()));
@@ -77,14 +79,8 @@ public final class Rpc {
 
     /** Accepts requests, and serves them once {@code readiness} has completed. */
     public void startListening(CompletableFuture<?> readiness) {
-        transport.startListening((method, request) -> readiness
-                .thenCompose(_ -> {
-                    Function<byte[], CompletableFuture<byte[]>> asyncHandler = asyncHandlers.get(method);
-                    return asyncHandler != null
-                            ? asyncHandler.apply(request)
-                            : tasks.forkTask(() -> dispatchRequest(method, request));
-                })
-                .exceptionally(Rpc::encodeError));
+        transport.startListening((method, request) ->
+                readiness.thenCompose(_ -> dispatchRequest(method, request)).exceptionally(Rpc::encodeError));
     }
 
     /** Calls {@code method} at {@code address}, and throws {@link ApiException} for a local or remote failure. */
@@ -102,15 +98,15 @@ public final class Rpc {
         } catch (CompletionException error) {
             throw createUnreachableError(address, error);
         }
-        if (address.equals(localAddress)) {
-            // Cancels what the handler has counted.
-            trafficMeter.addBulkBytes(method, -reply.length, -requestBytes.length);
-        } else {
+        if (!address.equals(localAddress)) {
             trafficMeter.addBulkBytes(method, requestBytes.length, reply.length);
             if (request instanceof TrafficMeter.Metered metered) {
                 trafficMeter.addBytes(
                         metered.getOwnerId(), method.purpose(), (long) requestBytes.length + reply.length);
             }
+        } else if (!isErrorReply(reply)) {
+            // Cancels what the handler has counted.
+            trafficMeter.addBulkBytes(method, -reply.length, -requestBytes.length);
         }
         return decodeReply(method, reply);
     }
@@ -140,8 +136,12 @@ public final class Rpc {
         return new ApiException(ErrorCode.UNAVAILABLE, address + " is unreachable: " + cause.getMessage(), cause);
     }
 
+    private static boolean isErrorReply(byte[] reply) {
+        return reply[reply.length - 1] == ERROR_MARKER;
+    }
+
     private static <R> R decodeReply(RpcMethod<?, R> method, byte[] reply) {
-        if (reply[reply.length - 1] == ERROR_MARKER) {
+        if (isErrorReply(reply)) {
             ErrorReply error = ERROR_CODEC.decoder().apply(reply);
             throw new ApiException(error.code(), error.message());
         }
@@ -153,8 +153,8 @@ public final class Rpc {
         return error.getCause() instanceof IOException;
     }
 
-    private byte[] dispatchRequest(String method, byte[] request) {
-        UnaryOperator<byte[]> handler = handlers.get(method);
+    private CompletableFuture<byte[]> dispatchRequest(String method, byte[] request) {
+        Function<byte[], CompletableFuture<byte[]>> handler = handlers.get(method);
         if (handler == null) {
             throw new ApiException(ErrorCode.UNAVAILABLE, localAddress + " does not serve method " + method);
         }

@@ -1,7 +1,6 @@
 package org.gngtree.cluster.rpc;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,10 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -110,30 +106,6 @@ public final class Scatter<I, R> {
     public List<R> collectReplies(List<I> items) {
         List<R> replies = new ArrayList<>();
         streamReplies(items, replies::add);
-        return replies;
-    }
-
-    /** Calls all {@code nodes} at once, and returns the replies of those that neither fail nor straggle. */
-    public static <R> SortedMap<String, R> callEach(
-            Scheduler scheduler, HedgePolicy hedgePolicy, Collection<String> nodes, Function<String, R> call) {
-        SortedMap<String, R> replies = new TreeMap<>();
-        List<Long> finishedNanos = new ArrayList<>();
-        AtomicInteger pendingCount = new AtomicInteger(nodes.size());
-        long startNanoTime = scheduler.getNanoTime();
-        Mailbox mailbox = new Mailbox(scheduler);
-        for (String node : nodes) {
-            Consumer<R> onSuccess = reply -> {
-                replies.put(node, reply);
-                finishedNanos.add(scheduler.getNanoTime() - startNanoTime);
-                pendingCount.decrementAndGet();
-            };
-            mailbox.startCall(() -> call.apply(node), onSuccess, error -> pendingCount.decrementAndGet());
-        }
-        mailbox.runUntil(() -> pendingCount.get() == 0, hedgePolicy.getCheckInterval(), () -> {
-            if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(finishedNanos, nodes.size())) {
-                pendingCount.set(0);
-            }
-        });
         return replies;
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.gngtree.cluster.runtime.Transport;
 
-/** Counts the request and reply bytes of the calls that this node makes to other nodes, per build and purpose. */
+/** Counts this node's bulk traffic, and the request and reply bytes of its calls to other nodes per build and purpose. */
 public final class TrafficMeter {
     private final Map<Long, SortedMap<String, Long>> bytesByOwner = new HashMap<>();
     private final AtomicLong sentBytes = new AtomicLong();

@@ -95,18 +95,11 @@ public final class BlobTransfer {
     }
 
     private byte[] readVerifiedBytes(Blob blob, String source) {
-        return concatenatePieces(
+        return assembleBytes(
                         blob,
                         node.settings().transferBytes(),
                         (position, length) -> readPiece(source, blob, position, length))
                 .orElseThrow(() -> reportCorruptSource(blob, source));
-    }
-
-    /** Returns the verified contents of a small blob whose pieces {@code reader} provides. */
-    byte[] assembleBytes(Blob blob, int pieceBytes, PieceReader reader) {
-        return concatenatePieces(blob, pieceBytes, reader)
-                .orElseThrow(
-                        () -> new ApiException(ErrorCode.UNAVAILABLE, "a piece of " + blob.name() + " is corrupt"));
     }
 
     /** Returns unverified bytes of the file on {@code source}. */
@@ -114,7 +107,8 @@ public final class BlobTransfer {
         return node.peers().callNode(source, READ, new ReadRequest(blob.name(), position, length));
     }
 
-    private Optional<byte[]> concatenatePieces(Blob blob, int pieceBytes, PieceReader reader) {
+    /** Returns the contents of a small blob whose pieces {@code reader} provides, or empty if their checksum is wrong. */
+    Optional<byte[]> assembleBytes(Blob blob, int pieceBytes, PieceReader reader) {
         ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(blob.size()));
         streamPieces(blob, pieceBytes, reader, contents::put);
         CRC32C checksum = new CRC32C();

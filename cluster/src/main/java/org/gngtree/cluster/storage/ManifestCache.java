@@ -86,25 +86,27 @@ public final class ManifestCache {
     }
 
     private byte[] fetchBytes(Blob blob) {
-        byte[] bytes;
+        byte[] bytes = assembleFromTree(blob).orElseGet(() -> transfer.loadBytes(withAllSources(blob)));
+        if (!store.hasBlob(blob)) {
+            Tasks.tryAction("Storing " + blob.name(), () -> store.storeBytes(blob.name(), bytes));
+        }
+        forwardedPieces.removeKeys(request -> request.blob().name().equals(blob.name()));
+        return bytes;
+    }
+
+    /** Returns empty if a piece is unavailable or corrupt. */
+    private Optional<byte[]> assembleFromTree(Blob blob) {
         try {
-            int pieceBytes = Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER);
-            bytes = transfer.assembleBytes(
+            return transfer.assembleBytes(
                     blob,
-                    pieceBytes,
+                    Math.ceilDiv(node.settings().transferBytes(), PIECES_PER_TRANSFER),
                     (position, length) -> getPiece(new PieceRequest(blob, position, length))
                             .duplicate()
                             .clear()
                             .limit(length));
         } catch (ApiException error) {
-            bytes = transfer.loadBytes(withAllSources(blob));
+            return Optional.empty();
         }
-        byte[] verifiedBytes = bytes;
-        if (!store.hasBlob(blob)) {
-            Tasks.tryAction("Storing " + blob.name(), () -> store.storeBytes(blob.name(), verifiedBytes));
-        }
-        forwardedPieces.removeKeys(request -> request.blob().name().equals(blob.name()));
-        return bytes;
     }
 
     private ByteBuffer getPiece(PieceRequest request) {

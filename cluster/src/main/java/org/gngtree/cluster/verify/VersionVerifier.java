@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -134,7 +135,7 @@ public final class VersionVerifier {
                             .computeIfAbsent(worker, key -> new ArrayList<>())
                             .add(blob));
         }
-        Scatter.callEach(
+        Broadcast.callEach(
                         node.scheduler(),
                         STRAGGLER_POLICY,
                         blobsByWorker.keySet(),

@@ -97,9 +97,9 @@ class ScatterTest {
     }
 
     @Test
-    void callEachOmitsFailedAndStragglingNodes() {
+    void broadcastOmitsFailedAndStragglingNodes() {
         HedgePolicy policy = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofSeconds(30));
-        Map<String, Integer> replies = Scatter.callEach(scheduler, policy, List.of("ok", "failed", "slow"), node -> {
+        Map<String, Integer> replies = Broadcast.callEach(scheduler, policy, List.of("ok", "failed", "slow"), node -> {
             if (node.equals("failed")) {
                 throw createUnreachableError();
             }

@@ -187,6 +187,8 @@ final class ApiRoutes {
                         "PUT /v1/nodes/{name}/draining?enabled",
                         request -> api.setDraining(
                                 request.getString("name"), request.getBoolean("enabled"), request.getIdempotencyKey())),
-                Route.createEmpty("DELETE /v1/nodes/{name}", request -> api.removeNode(request.getString("name"), request.getIdempotencyKey())));
+                Route.createEmpty(
+                        "DELETE /v1/nodes/{name}",
+                        request -> api.removeNode(request.getString("name"), request.getIdempotencyKey())));
     }
 }

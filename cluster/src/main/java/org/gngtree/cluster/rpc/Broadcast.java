@@ -1,0 +1,41 @@
+package org.gngtree.cluster.rpc;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.gngtree.cluster.runtime.Mailbox;
+import org.gngtree.cluster.runtime.Scheduler;
+
+/** Best-effort calls to given nodes. Unlike with a {@link Scatter}, no node substitutes for another. */
+public final class Broadcast {
+    private Broadcast() {}
+
+    /** Calls all {@code nodes} at once, and returns the replies of those that neither fail nor straggle. */
+    public static <R> SortedMap<String, R> callEach(
+            Scheduler scheduler, HedgePolicy hedgePolicy, Collection<String> nodes, Function<String, R> call) {
+        SortedMap<String, R> replies = new TreeMap<>();
+        List<Long> finishedNanos = new ArrayList<>();
+        AtomicInteger pendingCount = new AtomicInteger(nodes.size());
+        long startNanoTime = scheduler.getNanoTime();
+        Mailbox mailbox = new Mailbox(scheduler);
+        for (String node : nodes) {
+            Consumer<R> onSuccess = reply -> {
+                replies.put(node, reply);
+                finishedNanos.add(scheduler.getNanoTime() - startNanoTime);
+                pendingCount.decrementAndGet();
+            };
+            mailbox.startCall(() -> call.apply(node), onSuccess, error -> pendingCount.decrementAndGet());
+        }
+        mailbox.runUntil(() -> pendingCount.get() == 0, hedgePolicy.getCheckInterval(), () -> {
+            if (scheduler.getNanoTime() - startNanoTime > hedgePolicy.getDelayNanos(finishedNanos, nodes.size())) {
+                pendingCount.set(0);
+            }
+        });
+        return replies;
+    }
+}
