@@ -137,6 +137,22 @@ def test_reports_unavailable_after_the_retry_timeout(cluster):
         client.list_datasets()
 
 
+def test_backs_off_after_each_overloaded_reply(monkeypatch):
+    """The first four delays take at least 375 ms, so the retry timeout expires by the fifth attempt."""
+    attempted_endpoints = []
+
+    def refuse_request(_sender, endpoint, *_):
+        attempted_endpoints.append(endpoint)
+        raise gngtree.UnavailableError("overloaded", "too many queries")
+
+    monkeypatch.setattr("gngtree._http.HttpSender.send_request", refuse_request)
+    client = gngtree.Client([f"http://127.0.0.1:{7400 + index}" for index in range(20)], retry_timeout=0.35)
+
+    with pytest.raises(gngtree.UnavailableError, match="too many queries"):
+        client.list_datasets()
+    assert len(attempted_endpoints) <= 5
+
+
 def test_waits_for_a_slow_reply_while_the_node_answers_probes(cluster):
     probes = threading.Semaphore(0)
 

@@ -20,7 +20,7 @@ _MAX_TIMEOUT_DOUBLINGS = 3
 class FailoverCaller:
     """Sends requests to one endpoint until it fails, and then to the next. Thread-safe.
 
-    A delay with exponential backoff follows each round over the endpoints.
+    A delay with exponential backoff follows each round over the endpoints and each "overloaded" reply.
     """
 
     def __init__(
@@ -41,6 +41,7 @@ class FailoverCaller:
         reported_error: UnavailableError | None = None
         deadline = 0.0
         round_index = 0
+        backoff_count = 0
         while True:
             failover_timeout = self._failover_timeout * 2 ** min(round_index, _MAX_TIMEOUT_DOUBLINGS)
             for step in range(endpoint_count):
@@ -60,12 +61,14 @@ class FailoverCaller:
                     all_refused = step == endpoint_count - 1 and not self._cluster_reached
                     if all_refused or time.monotonic() >= deadline:
                         raise reported_error from reported_error.__cause__
+                    # Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
+                    if step == endpoint_count - 1 or error.code == "overloaded":
+                        backoff_seconds = _INITIAL_BACKOFF_SECONDS * 2 ** min(backoff_count, _MAX_BACKOFF_DOUBLINGS)
+                        time.sleep(backoff_seconds * random.uniform(0.5, 1))
+                        backoff_count += 1
                 else:
                     self._cluster_reached = True
                     return reply
-            time.sleep(
-                _INITIAL_BACKOFF_SECONDS * 2 ** min(round_index, _MAX_BACKOFF_DOUBLINGS) * random.uniform(0.5, 1)
-            )
             round_index += 1
 
 

@@ -3,6 +3,7 @@ package org.gngtree.benchmarks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
-/** The options that locate the cluster. Clients keep the Java client's default timeouts and failover. */
+/** The options that locate the cluster. By default, clients keep the Java client's timeouts and failover. */
 final class ConnectionOptions {
     @Option(
             names = "--endpoint",
@@ -47,6 +48,9 @@ final class ConnectionOptions {
             description = "Send the load to at most this many endpoints, evenly spaced in the list.")
     private int maxEndpointCount = 60;
 
+    @Option(names = "--no-query-retries", description = "Send each query once, so that refusals count as errors.")
+    private boolean noQueryRetries;
+
     ClusterApi createControlClient() throws IOException {
         return new GngTreeClient(createClientOptions(endpoints));
     }
@@ -66,7 +70,8 @@ final class ConnectionOptions {
 
     /** Returns clients with separate connections. Client i starts at endpoint i, and fails over to the others. */
     List<ClusterApi> createQueryClients(List<String> queryEndpoints, int clientCount) throws IOException {
-        ClientOptions options = createClientOptions(queryEndpoints);
+        ClientOptions defaults = createClientOptions(queryEndpoints);
+        ClientOptions options = noQueryRetries ? defaults.withRetryTimeout(Duration.ZERO) : defaults;
         return IntStream.range(0, clientCount)
                 .mapToObj(index -> new GngTreeClient(options).withFirstEndpoint(index))
                 .toList();

@@ -12,7 +12,7 @@ import org.gngtree.api.ErrorCode;
 
 /**
  * Retries a call across the endpoints. Calls stay with one endpoint until it fails. A retryable failure moves on to
- * the next one, and a pause with exponential backoff follows each round over the endpoints. Thread-safe.
+ * the next one, and a pause with exponential backoff follows each round over the endpoints and each {@code overloaded} reply. Thread-safe.
  */
 final class FailoverCaller {
     private static final long INITIAL_BACKOFF_MILLIS = 50;
@@ -68,8 +68,10 @@ final class FailoverCaller {
         int endpointIndex = currentEndpointIndex.get();
         long deadlineNanos = 0;
         ApiException reportedFailure = null;
+        int backoffCount = 0;
         for (int attemptCount = 1; ; attemptCount++) {
             int round = (attemptCount - 1) / endpointCount;
+            boolean overloaded;
             try {
                 HttpResponse<byte[]> response = attemptCall(options.endpoints().get(endpointIndex), call, round);
                 currentEndpointIndex.set(endpointIndex);
@@ -78,6 +80,7 @@ final class FailoverCaller {
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
                 }
+                overloaded = failure.getCode() == ErrorCode.OVERLOADED;
                 if (reportedFailure == null) {
                     deadlineNanos = System.nanoTime() + options.retryTimeout().toNanos();
                 }
@@ -93,8 +96,9 @@ final class FailoverCaller {
             if (System.nanoTime() - deadlineNanos >= 0 || (roundComplete && !clusterReached.get())) {
                 throw reportedFailure;
             }
-            if (roundComplete) {
-                long backoffMillis = INITIAL_BACKOFF_MILLIS << Math.min(round, MAX_BACKOFF_DOUBLINGS);
+            // Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
+            if (roundComplete || overloaded) {
+                long backoffMillis = INITIAL_BACKOFF_MILLIS << Math.min(backoffCount++, MAX_BACKOFF_DOUBLINGS);
                 Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
             }
         }

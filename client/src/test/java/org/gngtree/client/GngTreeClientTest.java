@@ -12,6 +12,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
@@ -102,6 +103,22 @@ class GngTreeClientTest {
 
         assertThat(congested.getRequests()).hasSize(1);
         assertThat(healthy.getRequests()).isEmpty();
+    }
+
+    /** The first four pauses take at least 375 ms, so the retry timeout expires by the fifth attempt. */
+    @Test
+    void backsOffAfterEachOverloadedReply() throws IOException {
+        AtomicInteger attemptCount = new AtomicInteger();
+        for (int index = 0; index < 20; index++) {
+            cluster.addNode(_ -> {
+                attemptCount.incrementAndGet();
+                return Reply.createError(ErrorCode.OVERLOADED, "too many queries");
+            });
+        }
+        GngTreeClient client = cluster.createClient(options -> options.withRetryTimeout(Duration.ofMillis(350)));
+
+        assertThat(catchFailure(client)).hasMessage("too many queries");
+        assertThat(attemptCount).hasValueLessThanOrEqualTo(5);
     }
 
     @Test
