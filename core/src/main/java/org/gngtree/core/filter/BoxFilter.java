@@ -60,8 +60,8 @@ public final class BoxFilter implements LeafFilter {
 
     @Override
     public void filterLeaf(Region leaf, double limit, byte[] codes, int offset, int rowCount, long[] masks) {
-        FilterKernels.SELECTED.computePointCodes(queryBox.lower(), leaf.box(), firstCodes);
-        FilterKernels.SELECTED.computePointCodes(queryBox.upper(), leaf.box(), lastCodes);
+        EncodingKernels.SELECTED.computePointCodes(queryBox.lower(), leaf.box(), firstCodes);
+        EncodingKernels.SELECTED.computePointCodes(queryBox.upper(), leaf.box(), lastCodes);
         int selectivitySum = 0;
         for (int pair = 0; pair < ranges.length; pair++) {
             selectivities[pair] = getSelectivity(leaf.box(), 2 * pair) + getSelectivity(leaf.box(), 2 * pair + 1);

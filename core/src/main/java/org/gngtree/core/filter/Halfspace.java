@@ -7,7 +7,7 @@ package org.gngtree.core.filter;
  * @param termLengthSum the sum of the lengths of those vectors, which bounds the rounding error of the normal
  */
 public record Halfspace(double[] normal, double squaredLength, double offset, double termLengthSum) {
-    private static final double ROUND_UP = 1 + FilterKernels.RELATIVE_ERROR;
+    private static final double ROUND_UP = 1 + RegionKernels.RELATIVE_ERROR;
 
     /** Returns the half-space that contains every point. */
     public static Halfspace createUnbounded(int dimension) {
@@ -34,6 +34,6 @@ public record Halfspace(double[] normal, double squaredLength, double offset, do
     }
 
     private double getNormalError() {
-        return termLengthSum * FilterKernels.RELATIVE_ERROR;
+        return termLengthSum * RegionKernels.RELATIVE_ERROR;
     }
 }

@@ -97,7 +97,7 @@ public final class LeafCodes {
 
         for (int row = 0; row < rowCount; row += GROUP_ROW_COUNT) {
             int groupSize = Math.min(GROUP_ROW_COUNT, rowCount - row);
-            FilterKernels.SELECTED.packCodes(
+            EncodingKernels.SELECTED.packCodes(
                     rows.getValues(), row * dimension, groupSize, origins, scales, packedCodes);
             storeGroup(packedCodes, groupSize, codes, codeOffset + locateRow(row, dimension), getStride(row, rowCount));
             consumer.acceptGroup(row, groupSize, packedCodes);
@@ -125,7 +125,7 @@ public final class LeafCodes {
 
     /** Returns the code of a value inside the box. It is monotonic in {@code value}; a cell boundary has either code. */
     static int computeCode(float value, double origin, double scale) {
-        return (int) Double.doubleToRawLongBits((value - origin) * scale - 0.5 + FilterKernels.DOUBLE_ROUNDING_BIAS)
+        return (int) Double.doubleToRawLongBits((value - origin) * scale - 0.5 + EncodingKernels.DOUBLE_ROUNDING_BIAS)
                 & CODE_MASK;
     }
 

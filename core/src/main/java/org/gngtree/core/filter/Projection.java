@@ -31,7 +31,7 @@ public final class Projection {
     }
 
     static int getPaddedDimension(int dimension) {
-        return Math.ceilDiv(dimension, FilterKernels.PARTIAL_SUM_COUNT) * FilterKernels.PARTIAL_SUM_COUNT;
+        return Math.ceilDiv(dimension, EncodingKernels.PARTIAL_SUM_COUNT) * EncodingKernels.PARTIAL_SUM_COUNT;
     }
 
     /** Returns whether the assumptions of {@link #computeMaxError} and of {@link ProjectedFilter} hold. */
@@ -63,8 +63,8 @@ public final class Projection {
         float[] centre = region.centre();
         float[] differences = new float[basis.length / DIRECTION_COUNT];
         for (int row = 0; row < rowCount; row++) {
-            FilterKernels.SELECTED.subtractOrigin(values, (firstRow + row) * centre.length, centre, differences);
-            FilterKernels.SELECTED.projectVector(differences, basis, projected, row * DIRECTION_COUNT);
+            EncodingKernels.SELECTED.subtractOrigin(values, (firstRow + row) * centre.length, centre, differences);
+            EncodingKernels.SELECTED.projectVector(differences, basis, projected, row * DIRECTION_COUNT);
         }
     }
 

@@ -10,8 +10,8 @@ import org.gngtree.core.tree.Hyperbox;
  * @param radius at least the exact distance from {@code centre} to every row
  */
 public record Region(Hyperbox box, float[] centre, double radius) {
-    private static final double ROUND_DOWN = 1 - FilterKernels.RELATIVE_ERROR;
-    private static final double ROUND_UP = 1 + FilterKernels.RELATIVE_ERROR;
+    private static final double ROUND_DOWN = 1 - RegionKernels.RELATIVE_ERROR;
+    private static final double ROUND_UP = 1 + RegionKernels.RELATIVE_ERROR;
 
     /** Exceeds twice the relative error of a float32 sum of 2,048 squared differences. */
     private static final float ESTIMATE_MARGIN = 0x1p-10f;
@@ -30,7 +30,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
         double[] sums = new double[box.lower().length];
         for (Region region : regions) {
             box = box.merge(region.box);
-            FilterKernels.SELECTED.addRows(region.centre, 1, sums);
+            RegionKernels.SELECTED.addRows(region.centre, 1, sums);
         }
         float[] centre = createPoint(box, sums, regions.size()).centre;
         double radius = 0;
@@ -55,7 +55,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
      */
     public Region extendBall(RowBlock rows) {
         float[] estimates = new float[rows.getRowCount()];
-        FilterKernels.SELECTED.estimateRowDistances(centre, rows.getValues(), estimates);
+        RegionKernels.SELECTED.estimateRowDistances(centre, rows.getValues(), estimates);
         float maxEstimate = findMaximum(estimates);
         double maxDistance = maxEstimate >= MIN_ACCURATE_ESTIMATE && Float.isFinite(maxEstimate)
                 ? measureFarthestRow(rows, estimates, maxEstimate * (1 - ESTIMATE_MARGIN))
@@ -78,7 +78,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
         for (int row = 0; row < estimates.length; row++) {
             int offset = row * centre.length;
             if (estimates[row] >= minEstimate
-                    && FilterKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), offset) * ROUND_UP
+                    && RegionKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), offset) * ROUND_UP
                             > maxDistance) {
                 maxDistance = Math.max(
                         maxDistance, ReferenceDistance.computeSquaredDistance(centre, rows.getValues(), offset));
@@ -93,7 +93,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
         float[] centre = createPoint(box, sums, rows.getRowCount()).centre;
         double error = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
-            error += FilterKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), row * centre.length);
+            error += RegionKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), row * centre.length);
         }
         for (int axis = 0; axis < centre.length; axis++) {
             double roundingError = sums[axis] / rows.getRowCount() - centre[axis];
@@ -104,7 +104,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
 
     private static double[] sumRows(RowBlock rows) {
         double[] sums = new double[rows.getDimension()];
-        FilterKernels.SELECTED.addRows(rows.getValues(), rows.getRowCount(), sums);
+        RegionKernels.SELECTED.addRows(rows.getValues(), rows.getRowCount(), sums);
         return sums;
     }
 
@@ -120,7 +120,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
 
     /** Returns the squared distance from {@code vector} to the centre, within a relative error of 2^-36. */
     public double estimateCentreDistance(float[] vector) {
-        return FilterKernels.SELECTED.estimateSquaredDistance(vector, centre, 0);
+        return RegionKernels.SELECTED.estimateSquaredDistance(vector, centre, 0);
     }
 
     /**
@@ -130,7 +130,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
      */
     public double computeLowerBound(float[] vector, double centreDistance) {
         double ballGap = Math.max(0, Math.sqrt(centreDistance) * ROUND_DOWN - radius);
-        double boxDistance = FilterKernels.SELECTED.estimateSquaredBoxDistance(vector, box.lower(), box.upper());
+        double boxDistance = RegionKernels.SELECTED.estimateSquaredBoxDistance(vector, box.lower(), box.upper());
         return Math.max(ballGap * ballGap, boxDistance) * ROUND_DOWN;
     }
 
@@ -155,7 +155,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
             }
         }
         double centreDistance =
-                FilterKernels.SELECTED.estimateSquaredBoxDistance(centre, queryBox.lower(), queryBox.upper());
+                RegionKernels.SELECTED.estimateSquaredBoxDistance(centre, queryBox.lower(), queryBox.upper());
         return Math.sqrt(centreDistance) * ROUND_DOWN <= radius;
     }
 }

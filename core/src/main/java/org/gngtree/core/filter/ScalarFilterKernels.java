@@ -1,75 +1,7 @@
 package org.gngtree.core.filter;
 
-import org.gngtree.core.tree.Hyperbox;
-
 /** The filter kernels without the Vector API. {@link SimdFilterKernels} uses the static methods for its loop tails. */
 final class ScalarFilterKernels implements FilterKernels {
-    @Override
-    public double estimateSquaredDistance(float[] vector, float[] values, int offset) {
-        return ReferenceDistance.computeSquaredDistance(vector, values, offset);
-    }
-
-    @Override
-    public double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper) {
-        return ReferenceDistance.computeSquaredBoxDistance(vector, lower, upper, 0);
-    }
-
-    @Override
-    public void addRows(float[] values, int rowCount, double[] sums) {
-        addRowsFrom(0, values, rowCount, sums);
-    }
-
-    static void addRowsFrom(int firstAxis, float[] values, int rowCount, double[] sums) {
-        for (int axis = firstAxis; axis < sums.length; axis++) {
-            double sum = sums[axis];
-            for (int row = 0; row < rowCount; row++) {
-                sum += values[row * sums.length + axis];
-            }
-            sums[axis] = sum;
-        }
-    }
-
-    @Override
-    public void estimateRowDistances(float[] vector, float[] values, float[] distances) {
-        for (int row = 0; row < distances.length; row++) {
-            distances[row] = sumSquaresFrom(0, vector, values, row * vector.length);
-        }
-    }
-
-    static float sumSquaresFrom(int firstAxis, float[] vector, float[] values, int offset) {
-        float sum = 0;
-        for (int axis = firstAxis; axis < vector.length; axis++) {
-            float difference = vector[axis] - values[offset + axis];
-            sum += difference * difference;
-        }
-        return sum;
-    }
-
-    @Override
-    public void packCodes(
-            float[] values, int offset, int rowCount, double[] origins, double[] scales, long[] packedCodes) {
-        packCodesFrom(0, values, offset, rowCount, origins, scales, packedCodes);
-    }
-
-    static void packCodesFrom(
-            int firstAxis,
-            float[] values,
-            int offset,
-            int rowCount,
-            double[] origins,
-            double[] scales,
-            long[] packedCodes) {
-        for (int axis = firstAxis; axis < origins.length; axis++) {
-            long packed = 0;
-            for (int row = 0; row < rowCount; row++) {
-                long code = LeafCodes.computeCode(
-                        values[offset + row * origins.length + axis], origins[axis], scales[axis]);
-                packed |= code << (row * Byte.SIZE);
-            }
-            packedCodes[axis] = packed;
-        }
-    }
-
     @Override
     public void scaleDifferences(float[] minuends, float[] subtrahends, double scale, float[] differences) {
         scaleDifferencesFrom(0, minuends, subtrahends, scale, differences);
@@ -161,48 +93,6 @@ final class ScalarFilterKernels implements FilterKernels {
             mask |= (matches ? 1L : 0L) << row;
         }
         return mask;
-    }
-
-    @Override
-    public void computePointCodes(float[] point, Hyperbox box, long[] codes) {
-        computePointCodesFrom(0, point, box, codes);
-    }
-
-    static void computePointCodesFrom(int firstAxis, float[] point, Hyperbox box, long[] codes) {
-        for (int axis = firstAxis; axis < point.length; axis++) {
-            float value = Math.min(Math.max(point[axis], box.lower()[axis]), box.upper()[axis]);
-            codes[axis] = LeafCodes.computeCode(value, box.lower()[axis], LeafCodes.computeScale(box, axis));
-        }
-    }
-
-    @Override
-    public void subtractOrigin(float[] values, int offset, float[] origin, float[] differences) {
-        subtractOriginFrom(0, values, offset, origin, differences);
-    }
-
-    static void subtractOriginFrom(int firstAxis, float[] values, int offset, float[] origin, float[] differences) {
-        for (int axis = firstAxis; axis < origin.length; axis++) {
-            differences[axis] = values[offset + axis] - origin[axis];
-        }
-    }
-
-    @Override
-    public void projectVector(float[] vector, float[] basis, float[] projected, int offset) {
-        int count = Projection.DIRECTION_COUNT;
-        for (int direction = 0; direction < count; direction++) {
-            float sum0 = 0;
-            float sum1 = 0;
-            float sum2 = 0;
-            float sum3 = 0;
-            for (int axis = 0; axis < vector.length; axis += PARTIAL_SUM_COUNT) {
-                int index = axis * count + direction;
-                sum0 += basis[index] * vector[axis];
-                sum1 += basis[index + count] * vector[axis + 1];
-                sum2 += basis[index + 2 * count] * vector[axis + 2];
-                sum3 += basis[index + 3 * count] * vector[axis + 3];
-            }
-            projected[offset + direction] = (sum0 + sum1) + (sum2 + sum3);
-        }
     }
 
     @Override

@@ -1,29 +1,21 @@
 package org.gngtree.core.filter;
 
+import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
+import static org.gngtree.core.kernel.PreferredSpecies.DOUBLES;
+import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
+import static org.gngtree.core.kernel.PreferredSpecies.HALF_FLOATS;
+import static org.gngtree.core.kernel.PreferredSpecies.INTS;
+import static org.gngtree.core.kernel.PreferredSpecies.loadDoubles;
+
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorShuffle;
-import jdk.incubator.vector.VectorSpecies;
-import org.gngtree.core.tree.Hyperbox;
 
 /** The filter kernels on the Vector API, for vectors of 128 to 512 bits. */
 final class SimdFilterKernels implements FilterKernels {
-    private static final VectorShape SHAPE = VectorShape.preferredShape();
-    private static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
-    private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
-    private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
-    private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
-    private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
-
-    /** Has as many lanes as {@link #DOUBLES}. */
-    private static final VectorSpecies<Float> HALF_FLOATS =
-            VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(float.class);
-
     /** An axis' 16 table entries fill four int lanes, so every table is built without a narrowing conversion. */
     private static final int LANES_PER_AXIS = LeafCodes.CELL_COUNT / Integer.BYTES;
 
@@ -35,95 +27,6 @@ final class SimdFilterKernels implements FilterKernels {
     private static final int FLOAT_BIAS_BITS = Float.floatToRawIntBits(FLOAT_ROUNDING_BIAS);
 
     private static final long LANE_MASK = LeafCodes.getRowMask(BYTES.length());
-
-    private static DoubleVector loadDoubles(float[] values, int offset) {
-        return (DoubleVector)
-                FloatVector.fromArray(HALF_FLOATS, values, offset).convertShape(VectorOperators.F2D, DOUBLES, 0);
-    }
-
-    @Override
-    public double estimateSquaredDistance(float[] vector, float[] values, int offset) {
-        DoubleVector sums = DoubleVector.zero(DOUBLES);
-        int axis = 0;
-        for (; axis < DOUBLES.loopBound(vector.length); axis += DOUBLES.length()) {
-            DoubleVector differences = loadDoubles(vector, axis).sub(loadDoubles(values, offset + axis));
-            sums = sums.add(differences.mul(differences));
-        }
-        double sum = sums.reduceLanes(VectorOperators.ADD);
-        for (; axis < vector.length; axis++) {
-            double difference = (double) vector[axis] - values[offset + axis];
-            sum += difference * difference;
-        }
-        return sum;
-    }
-
-    @Override
-    public double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper) {
-        DoubleVector sums = DoubleVector.zero(DOUBLES);
-        int axis = 0;
-        for (; axis < DOUBLES.loopBound(vector.length); axis += DOUBLES.length()) {
-            DoubleVector coordinates = loadDoubles(vector, axis);
-            DoubleVector below = loadDoubles(lower, axis).sub(coordinates);
-            DoubleVector above = coordinates.sub(loadDoubles(upper, axis));
-            DoubleVector doubledGaps = below.add(below.abs()).add(above.add(above.abs()));
-            sums = sums.add(doubledGaps.mul(doubledGaps));
-        }
-        return sums.reduceLanes(VectorOperators.ADD) / 4
-                + ReferenceDistance.computeSquaredBoxDistance(vector, lower, upper, axis);
-    }
-
-    @Override
-    public void addRows(float[] values, int rowCount, double[] sums) {
-        int vectorEnd = DOUBLES.loopBound(sums.length);
-        for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
-            DoubleVector axisSums = DoubleVector.fromArray(DOUBLES, sums, axis);
-            for (int row = 0; row < rowCount; row++) {
-                axisSums = axisSums.add(loadDoubles(values, row * sums.length + axis));
-            }
-            axisSums.intoArray(sums, axis);
-        }
-        ScalarFilterKernels.addRowsFrom(vectorEnd, values, rowCount, sums);
-    }
-
-    @Override
-    public void estimateRowDistances(float[] vector, float[] values, float[] distances) {
-        int vectorEnd = FLOATS.loopBound(vector.length);
-        for (int row = 0; row < distances.length; row++) {
-            int offset = row * vector.length;
-            FloatVector sums = FloatVector.zero(FLOATS);
-            for (int axis = 0; axis < vectorEnd; axis += FLOATS.length()) {
-                FloatVector differences = FloatVector.fromArray(FLOATS, vector, axis)
-                        .sub(FloatVector.fromArray(FLOATS, values, offset + axis));
-                sums = differences.fma(differences, sums);
-            }
-            distances[row] = sums.reduceLanes(VectorOperators.ADD)
-                    + ScalarFilterKernels.sumSquaresFrom(vectorEnd, vector, values, offset);
-        }
-    }
-
-    @Override
-    public void packCodes(
-            float[] values, int offset, int rowCount, double[] origins, double[] scales, long[] packedCodes) {
-        int dimension = origins.length;
-        int vectorEnd = DOUBLES.loopBound(dimension);
-        for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
-            DoubleVector axisOrigins = DoubleVector.fromArray(DOUBLES, origins, axis);
-            DoubleVector axisScales = DoubleVector.fromArray(DOUBLES, scales, axis);
-            LongVector packed = LongVector.zero(LONGS);
-            for (int row = rowCount - 1; row >= 0; row--) {
-                LongVector codes = loadDoubles(values, offset + row * dimension + axis)
-                        .sub(axisOrigins)
-                        .mul(axisScales)
-                        .sub(0.5)
-                        .add(DOUBLE_ROUNDING_BIAS)
-                        .reinterpretAsLongs()
-                        .and(LeafCodes.CODE_MASK);
-                packed = packed.lanewise(VectorOperators.LSHL, Byte.SIZE).or(codes);
-            }
-            packed.intoArray(packedCodes, axis);
-        }
-        ScalarFilterKernels.packCodesFrom(vectorEnd, values, offset, rowCount, origins, scales, packedCodes);
-    }
 
     @Override
     public void scaleDifferences(float[] minuends, float[] subtrahends, double scale, float[] differences) {
@@ -252,62 +155,6 @@ final class SimdFilterKernels implements FilterKernels {
                             .lanewise(VectorOperators.SUSUB, spans.and((byte) LeafCodes.CODE_MASK)));
         }
         return excess.compare(VectorOperators.NE, (byte) 0).toLong();
-    }
-
-    @Override
-    public void computePointCodes(float[] point, Hyperbox box, long[] codes) {
-        int axis = 0;
-        for (; axis < DOUBLES.loopBound(point.length); axis += DOUBLES.length()) {
-            DoubleVector origins = loadDoubles(box.lower(), axis);
-            DoubleVector widths = loadDoubles(box.upper(), axis).sub(origins);
-            // A zero width has a zero offset, so any finite scale gives its code.
-            DoubleVector scales =
-                    DoubleVector.broadcast(DOUBLES, LeafCodes.GRID_EXTENT).div(widths.max(Float.MIN_VALUE));
-            loadDoubles(point, axis)
-                    .sub(origins)
-                    .max(0.0)
-                    .min(widths)
-                    .mul(scales)
-                    .sub(0.5)
-                    .add(DOUBLE_ROUNDING_BIAS)
-                    .reinterpretAsLongs()
-                    .and(LeafCodes.CODE_MASK)
-                    .intoArray(codes, axis);
-        }
-        ScalarFilterKernels.computePointCodesFrom(axis, point, box, codes);
-    }
-
-    @Override
-    public void subtractOrigin(float[] values, int offset, float[] origin, float[] differences) {
-        int axis = 0;
-        for (; axis < FLOATS.loopBound(origin.length); axis += FLOATS.length()) {
-            FloatVector.fromArray(FLOATS, values, offset + axis)
-                    .sub(FloatVector.fromArray(FLOATS, origin, axis))
-                    .intoArray(differences, axis);
-        }
-        ScalarFilterKernels.subtractOriginFrom(axis, values, offset, origin, differences);
-    }
-
-    @Override
-    public void projectVector(float[] vector, float[] basis, float[] projected, int offset) {
-        int count = Projection.DIRECTION_COUNT;
-        for (int direction = 0; direction < count; direction += FLOATS.length()) {
-            FloatVector sums0 = FloatVector.zero(FLOATS);
-            FloatVector sums1 = sums0;
-            FloatVector sums2 = sums0;
-            FloatVector sums3 = sums0;
-            for (int axis = 0; axis < vector.length; axis += PARTIAL_SUM_COUNT) {
-                int index = axis * count + direction;
-                sums0 = sums0.add(FloatVector.fromArray(FLOATS, basis, index).mul(vector[axis]));
-                sums1 = sums1.add(
-                        FloatVector.fromArray(FLOATS, basis, index + count).mul(vector[axis + 1]));
-                sums2 = sums2.add(
-                        FloatVector.fromArray(FLOATS, basis, index + 2 * count).mul(vector[axis + 2]));
-                sums3 = sums3.add(
-                        FloatVector.fromArray(FLOATS, basis, index + 3 * count).mul(vector[axis + 3]));
-            }
-            sums0.add(sums1).add(sums2.add(sums3)).intoArray(projected, offset + direction);
-        }
     }
 
     @Override

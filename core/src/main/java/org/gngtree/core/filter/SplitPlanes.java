@@ -18,7 +18,7 @@ public final class SplitPlanes {
     private static final double MAX_EXPECTED_GROWTH = 4;
 
     /** Rounds a difference of two estimates, and a short sum of products, toward the safe side. */
-    private static final double MARGIN = 4 * FilterKernels.RELATIVE_ERROR;
+    private static final double MARGIN = 4 * RegionKernels.RELATIVE_ERROR;
 
     /** Normals at a smaller squared sine are treated as parallel. */
     private static final double MIN_SQUARED_SINE = 0x1p-20;
@@ -65,7 +65,7 @@ public final class SplitPlanes {
     private double[] measureCentres(float[] vector) {
         double[] distances = new double[childCount];
         for (int child = 0; child < childCount; child++) {
-            distances[child] = FilterKernels.SELECTED.estimateSquaredDistance(vector, centres, child * dimension);
+            distances[child] = RegionKernels.SELECTED.estimateSquaredDistance(vector, centres, child * dimension);
         }
         return distances;
     }

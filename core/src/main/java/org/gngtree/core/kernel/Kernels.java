@@ -33,6 +33,11 @@ public final class Kernels {
         return simdEnabled && SimdKernels.isSupported() ? new SimdKernels() : new ScalarKernels();
     }
 
+    /** Returns whether the kernels of all packages use the Vector API. */
+    public static boolean isSimd() {
+        return !(SELECTED instanceof ScalarKernels);
+    }
+
     /** Returns "scalar", or "simd-" followed by the vector width in bits. */
     public static String getName() {
         return SELECTED.getName();

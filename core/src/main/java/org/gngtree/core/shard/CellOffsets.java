@@ -9,7 +9,6 @@ import org.gngtree.core.tree.Hyperbox;
  * that fill whole vectors, with the same results. Holds scratch space, so is not thread-safe.
  */
 final class CellOffsets {
-    private static final boolean IS_SIMD = Kernels.getName().startsWith("simd");
 
     private final int dimension;
     private final int vectorEnd;
@@ -27,7 +26,7 @@ final class CellOffsets {
 
     CellOffsets(int dimension, int maxRowCount) {
         this.dimension = dimension;
-        vectorEnd = IS_SIMD ? SimdCellOffsets.getVectorEnd(dimension) : 0;
+        vectorEnd = Kernels.isSimd() ? SimdCellOffsets.getVectorEnd(dimension) : 0;
         lowerEnds = new float[maxRowCount * vectorEnd];
         upperEnds = new float[lowerEnds.length];
         cells = new long[maxRowCount * dimension];

@@ -1,23 +1,21 @@
 package org.gngtree.core.shard;
 
+import static org.gngtree.core.kernel.PreferredSpecies.DOUBLES;
+import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
+import static org.gngtree.core.kernel.PreferredSpecies.HALF_FLOATS;
+import static org.gngtree.core.kernel.PreferredSpecies.INTS;
+import static org.gngtree.core.kernel.PreferredSpecies.LONGS;
+import static org.gngtree.core.kernel.PreferredSpecies.loadDoubles;
+
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShape;
-import jdk.incubator.vector.VectorSpecies;
 import org.gngtree.core.filter.LeafCodes;
 
 /** {@link RowFormat#describeCell} and the offsets of {@link CellOffsets} on the Vector API, with one axis per lane. */
 final class SimdCellOffsets {
-    private static final VectorShape SHAPE = VectorShape.preferredShape();
-    private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
-    private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
-    private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
-    private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
-    private static final VectorSpecies<Float> HALF_FLOATS =
-            VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(float.class);
 
     /** The low mantissa bits of this double count in units. */
     private static final double INTEGER_BIAS = 0x1p52;
@@ -35,10 +33,8 @@ final class SimdCellOffsets {
             float[] lower, float[] upper, long[] packedCodes, int rowCount, float[] lowerEnds, float[] upperEnds) {
         int vectorEnd = getVectorEnd(lower.length);
         for (int axis = 0; axis < vectorEnd; axis += DOUBLES.length()) {
-            DoubleVector lowers = (DoubleVector)
-                    FloatVector.fromArray(HALF_FLOATS, lower, axis).convertShape(VectorOperators.F2D, DOUBLES, 0);
-            DoubleVector uppers = (DoubleVector)
-                    FloatVector.fromArray(HALF_FLOATS, upper, axis).convertShape(VectorOperators.F2D, DOUBLES, 0);
+            DoubleVector lowers = loadDoubles(lower, axis);
+            DoubleVector uppers = loadDoubles(upper, axis);
             DoubleVector widths = uppers.sub(lowers);
             DoubleVector margins = widths.mul(RowFormat.CELL_MARGIN);
             DoubleVector cellWidths = widths.mul(1.0 / LeafCodes.CELL_COUNT);

@@ -1,0 +1,45 @@
+package org.gngtree.core.filter;
+
+/** The region kernels without the Vector API. {@link SimdRegionKernels} uses the static methods for its loop tails. */
+final class ScalarRegionKernels implements RegionKernels {
+    @Override
+    public double estimateSquaredDistance(float[] vector, float[] values, int offset) {
+        return ReferenceDistance.computeSquaredDistance(vector, values, offset);
+    }
+
+    @Override
+    public double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper) {
+        return ReferenceDistance.computeSquaredBoxDistance(vector, lower, upper, 0);
+    }
+
+    @Override
+    public void addRows(float[] values, int rowCount, double[] sums) {
+        addRowsFrom(0, values, rowCount, sums);
+    }
+
+    static void addRowsFrom(int firstAxis, float[] values, int rowCount, double[] sums) {
+        for (int axis = firstAxis; axis < sums.length; axis++) {
+            double sum = sums[axis];
+            for (int row = 0; row < rowCount; row++) {
+                sum += values[row * sums.length + axis];
+            }
+            sums[axis] = sum;
+        }
+    }
+
+    @Override
+    public void estimateRowDistances(float[] vector, float[] values, float[] distances) {
+        for (int row = 0; row < distances.length; row++) {
+            distances[row] = sumSquaresFrom(0, vector, values, row * vector.length);
+        }
+    }
+
+    static float sumSquaresFrom(int firstAxis, float[] vector, float[] values, int offset) {
+        float sum = 0;
+        for (int axis = firstAxis; axis < vector.length; axis++) {
+            float difference = vector[axis] - values[offset + axis];
+            sum += difference * difference;
+        }
+        return sum;
+    }
+}
