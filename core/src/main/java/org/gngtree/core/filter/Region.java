@@ -21,7 +21,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
 
     /** Returns the region of {@code rows}, which lie in {@code box}, with the ball centred on their mean. */
     public static Region encloseRows(RowBlock rows, Hyperbox box) {
-        return createPoint(box, sumRows(rows), rows.getRowCount()).extendBall(rows);
+        return createAtMean(box, sumRows(rows), rows.getRowCount()).extendBall(rows);
     }
 
     /** Returns a region that contains all {@code regions}, of which there is at least one. */
@@ -32,7 +32,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
             box = box.merge(region.box);
             RegionKernels.SELECTED.addRows(region.centre, 1, sums);
         }
-        float[] centre = createPoint(box, sums, regions.size()).centre;
+        float[] centre = createAtMean(box, sums, regions.size()).centre;
         double radius = 0;
         for (Region region : regions) {
             radius = Math.max(radius, region.computeEnclosingRadius(centre));
@@ -41,7 +41,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
     }
 
     /** Returns a region whose ball has radius zero and is centred on the mean of rows with these coordinate sums. */
-    public static Region createPoint(Hyperbox box, double[] sums, int rowCount) {
+    public static Region createAtMean(Hyperbox box, double[] sums, int rowCount) {
         float[] centre = new float[sums.length];
         for (int axis = 0; axis < sums.length; axis++) {
             centre[axis] = Math.clamp((float) (sums[axis] / rowCount), box.lower()[axis], box.upper()[axis]);
@@ -90,7 +90,7 @@ public record Region(Hyperbox box, float[] centre, double radius) {
     /** Returns the sum of the squared distances from {@code rows}, which lie in {@code box}, to their mean. */
     public static double computeSquaredError(RowBlock rows, Hyperbox box) {
         double[] sums = sumRows(rows);
-        float[] centre = createPoint(box, sums, rows.getRowCount()).centre;
+        float[] centre = createAtMean(box, sums, rows.getRowCount()).centre;
         double error = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
             error += RegionKernels.SELECTED.estimateSquaredDistance(centre, rows.getValues(), row * centre.length);

@@ -55,17 +55,7 @@ public final class GngState {
         return roundIndex == schedule.getRounds().size() || (roundIndex > 0 && graph.getNeuronCount() == 0);
     }
 
-    /** Returns the number of completed rounds. */
-    public int getRoundIndex() {
-        return roundIndex;
-    }
-
-    /** Returns the number of rounds after which training is finished at the latest. */
-    public int getMaxRoundCount() {
-        return schedule.getRounds().size();
-    }
-
-    public int getNeuronCount() {
+    int getNeuronCount() {
         return graph.getNeuronCount();
     }
 
@@ -92,8 +82,8 @@ public final class GngState {
     /** Returns the result of a finished training: the neurons as centres, or id ranges if there are fewer than two. */
     public Splitter toSplitter() {
         if (!isFinished()) {
-            throw new IllegalStateException(
-                    "training has completed " + roundIndex + " of " + getMaxRoundCount() + " rounds");
+            throw new IllegalStateException("training has completed " + roundIndex + " of "
+                    + schedule.getRounds().size() + " rounds");
         }
         return graph.getNeuronCount() < 2
                 ? Splitter.ofIdRanges(spec.minId(), spec.maxId(), parameters.getTargetChildCount(spec.rowCount()))

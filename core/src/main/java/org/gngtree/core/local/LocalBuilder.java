@@ -3,6 +3,7 @@ package org.gngtree.core.local;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
@@ -52,7 +53,7 @@ public final class LocalBuilder {
         long rowCount = source.getRowCount();
         BuildLimits limits = BuildLimits.compute(rowCount, source.getDimension(), threadCount, memoryBytes);
         try (StagingDirectory staging = new StagingDirectory(outputDirectory);
-                TaskPool pool = new TaskPool(threadCount)) {
+                TaskPool pool = new TaskPool(Executors.newFixedThreadPool(threadCount))) {
             Kernels.warmUp();
             if (rowCount >= EncodingWarmUp.MIN_ROW_COUNT) {
                 EncodingWarmUp.encodeRandomRows();

@@ -8,9 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Executors;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.FileByteSource;
@@ -130,31 +128,17 @@ public final class LocalIndex implements Closeable {
 
     private List<Hits> searchInParallel(int[] shardIndexes, Query query, double bound, int taskCount)
             throws IOException {
-        List<Future<Hits>> tasks = new ArrayList<>();
+        List<BitSet> groups = new ArrayList<>();
         for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
             BitSet group = new BitSet();
             for (int index = taskIndex; index < shardIndexes.length; index += taskCount) {
                 group.set(shardIndexes[index]);
             }
-            FutureTask<Hits> task = new FutureTask<>(() -> searchShards(group, query, bound));
-            Thread.startVirtualThread(task);
-            tasks.add(task);
+            groups.add(group);
         }
-        List<Hits> parts = new ArrayList<>();
-        try {
-            for (Future<Hits> task : tasks) {
-                parts.add(task.get());
-            }
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new IOException("the search was interrupted", exception);
-        } catch (ExecutionException exception) {
-            if (exception.getCause() instanceof IOException cause) {
-                throw cause;
-            }
-            throw new IllegalStateException("a search task failed", exception);
+        try (TaskPool pool = new TaskPool(Executors.newVirtualThreadPerTaskExecutor())) {
+            return pool.mapAll(groups, group -> searchShards(group, query, bound));
         }
-        return parts;
     }
 
     @Override

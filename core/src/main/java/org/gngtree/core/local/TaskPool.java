@@ -7,15 +7,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Runs batches of independent tasks on a fixed number of threads. */
+/** Runs batches of independent tasks on an executor, which it owns. */
 final class TaskPool implements AutoCloseable {
     private final ExecutorService executor;
 
-    TaskPool(int threadCount) {
-        executor = Executors.newFixedThreadPool(threadCount);
+    TaskPool(ExecutorService executor) {
+        this.executor = executor;
     }
 
     /** Returns the results in the order of {@code inputs}. After a failure, tasks that have not started are cancelled. */
@@ -33,7 +32,7 @@ final class TaskPool implements AutoCloseable {
             return results;
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the build was interrupted");
+            throw new InterruptedIOException("interrupted while waiting for a task");
         } catch (ExecutionException exception) {
             if (exception.getCause() instanceof IOException cause) {
                 throw cause;
@@ -41,7 +40,7 @@ final class TaskPool implements AutoCloseable {
             if (exception.getCause() instanceof Error cause) {
                 throw cause;
             }
-            throw new IllegalStateException("a build task failed: " + exception.getCause(), exception);
+            throw new IllegalStateException("a task failed: " + exception.getCause(), exception);
         } finally {
             futures.forEach(future -> future.cancel(false));
         }

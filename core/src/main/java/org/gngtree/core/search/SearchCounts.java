@@ -12,7 +12,7 @@ public final class SearchCounts {
     private long readCount;
     private long hitCount;
 
-    /** Returns the rows in the leaves that no box or ball excluded. */
+    /** Returns the rows in the leaves whose codes or projected codes were scanned. */
     public long getFilteredRowCount() {
         return filteredRowCount;
     }

@@ -7,22 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.gngtree.core.io.RecordReader;
-import org.gngtree.core.shard.Shard;
 import org.gngtree.core.shard.StoredSubtree;
 
 /** Exact search over open shards, one subtree at a time. Thread-safe. */
 public final class ShardSearcher {
     private ShardSearcher() {}
-
-    /**
-     * Returns the answer over {@code shards}.
-     *
-     * @param bound for a kNN query, rows with a greater squared distance are omitted; other queries ignore it
-     * @throws CorruptDataException if bytes that the answer depends on are damaged
-     */
-    public static Hits search(List<Shard> shards, Query query, double bound) throws IOException {
-        return runTask(SearchTask.create(shards, query, bound));
-    }
 
     /** Returns the answer of a task that is never cancelled. */
     public static Hits runTask(SearchTask task) throws IOException {

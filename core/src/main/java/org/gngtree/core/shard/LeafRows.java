@@ -1,6 +1,7 @@
 package org.gngtree.core.shard;
 
 import java.io.IOException;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.filter.LeafCodes;
@@ -55,7 +56,7 @@ public final class LeafRows {
         } else {
             FloatCodec.decodeFloats(bytes, offset + idSize, values, 0, values.length);
         }
-        return leaf.minId() + ((long) RowFormat.LONGS.get(bytes, offset) & (-1L >>> (Long.SIZE - idSize * Byte.SIZE)));
+        return leaf.minId() + ((long) Buffers.LONGS.get(bytes, offset) & (-1L >>> (Long.SIZE - idSize * Byte.SIZE)));
     }
 
     private void unpackValues(RowDecoder decoder, byte[] bytes, int offset, int index, float[] values)

@@ -26,7 +26,7 @@ public record RepeatedRow(float[] values, long[] masks) {
         if (voteCount == 0) {
             return null;
         }
-        long[] masks = new long[Math.ceilDiv(rowCount, LeafCodes.BLOCK_ROW_COUNT)];
+        long[] masks = new long[LeafCodes.getBlockCount(rowCount)];
         int copyCount = 0;
         for (int row = 0; row < rowCount; row++) {
             if (areRowsEqual(rows, row, candidate)) {
@@ -66,7 +66,7 @@ public record RepeatedRow(float[] values, long[] masks) {
 
     static RepeatedRow readFrom(ByteBuffer buffer, int dimension, int rowCount) {
         float[] values = Buffers.getFloats(buffer, dimension);
-        long[] masks = new long[Math.ceilDiv(rowCount, LeafCodes.BLOCK_ROW_COUNT)];
+        long[] masks = new long[LeafCodes.getBlockCount(rowCount)];
         Arrays.setAll(masks, _ -> buffer.getLong());
         return new RepeatedRow(values, masks);
     }

@@ -1,5 +1,6 @@
 package org.gngtree.core.shard;
 
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.tree.Hyperbox;
 
@@ -26,7 +27,7 @@ public final class RowDecoder {
         int bit = 0;
         for (int axis = 0; axis < values.length && bit <= endBit; axis++) {
             long cell = cells.getFirstRowCell(axis);
-            long window = (long) RowFormat.LONGS.get(bytes, offset + (bit >>> 3)) >>> (bit & (Byte.SIZE - 1));
+            long window = (long) Buffers.LONGS.get(bytes, offset + (bit >>> 3)) >>> (bit & (Byte.SIZE - 1));
             values[axis] = Float.intBitsToFloat(
                     RowFormat.getFirstBits(cell) + (int) (window & ((1L << RowFormat.getBitCount(cell)) - 1)));
             bit += RowFormat.getBitCount(cell);

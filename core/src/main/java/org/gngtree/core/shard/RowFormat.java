@@ -1,7 +1,5 @@
 package org.gngtree.core.shard;
 
-import java.lang.invoke.VarHandle;
-import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.LeafCodes;
 
 /**
@@ -13,7 +11,6 @@ import org.gngtree.core.filter.LeafCodes;
  * about 21 instead of 32. A leaf's records are packed if and only if they are smaller than raw ones.
  */
 final class RowFormat {
-    static final VarHandle LONGS = Buffers.LONGS;
 
     /** Widens a cell by this fraction of the box, four times the distance from a boundary of the codes' grid. */
     static final double CELL_MARGIN = 0x1p-22;

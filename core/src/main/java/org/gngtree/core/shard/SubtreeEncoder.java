@@ -102,7 +102,7 @@ final class SubtreeEncoder {
                 sums[axis] += (double) centres[child.childIndex() * sums.length + axis] * child.rowCount();
             }
         }
-        return Region.createPoint(node.box(), sums, node.rowCount());
+        return Region.createAtMean(node.box(), sums, node.rowCount());
     }
 
     private ShardNode encodeLeaf(TreeNode leaf) throws IOException {

@@ -11,10 +11,8 @@ import org.gngtree.core.filter.Region;
  */
 public record SubtreeSummary(byte[] hash, int rowCount, int leafCount, int maxLeafSize, Region region) {
     static SubtreeSummary summarizeSubtree(ShardNode root, byte[] hash) {
-        int[] leafSizes = root.streamNodes()
-                .filter(ShardNode::isLeaf)
-                .mapToInt(ShardNode::rowCount)
-                .toArray();
+        int[] leafSizes =
+                root.listLeaves().stream().mapToInt(ShardNode::rowCount).toArray();
         return new SubtreeSummary(
                 hash,
                 root.rowCount(),

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The SHA-256 Merkle hash of the logical tree. The root's hash is the tree digest. Upper nodes and subtree nodes use the
  * same functions, so the digest does not depend on where the upper tree ends.
  *
- * <p>An inner node's box is the union of its leaves' boxes, so the leaves' hashes cover it. Its rows and ids enter through a 64-bit
- * non-cryptographic hash: the digest identifies a tree and detects faults, but does not authenticate its rows.
+ * <p>An inner node's box is the union of its leaves' boxes, so the leaves' hashes cover it. A leaf's rows and ids enter
+ * through a 64-bit non-cryptographic hash: the digest identifies a tree and detects faults, but does not authenticate
+ * its rows.
  */
 public final class TreeHash {
     public static final int SIZE_BYTES = 32;

@@ -79,7 +79,7 @@ class ExactSearchTest {
             scan.addRows(rows);
             assertThat(List.of(
                             scan.getHits(),
-                            ShardSearcher.search(residentShards, decoded, Double.POSITIVE_INFINITY),
+                            TestIndex.searchShards(residentShards, decoded),
                             searchRouted(router, nonResidentShards, decoded)))
                     .as("%s, query %d: %s", description, trial, query)
                     .containsOnly(expectedHits.getLast());

@@ -75,9 +75,7 @@ class SearchPruningTest {
         Query nearest = new Query.Knn(vector, 1);
         Shard first =
                 index.openShards(true).get(router.selectSeedShards(nearest).nextSetBit(0));
-        assertThat(ShardSearcher.search(List.of(first), nearest, Double.POSITIVE_INFINITY)
-                        .ids())
-                .containsExactly(0);
+        assertThat(TestIndex.searchShards(List.of(first), nearest).ids()).containsExactly(0);
         assertThat(router.selectShards(new Query.Radius(vector, 0.5, -1, 10), 0).stream())
                 .hasSizeBetween(1, index.files().size() / 2);
         assertThat(router.selectShards(new Query.Box(vector, vector, -1, 10), 0).stream())
@@ -126,7 +124,7 @@ class SearchPruningTest {
         RowBlock rows = RowBlock.wrap(2, 0, new float[] {0, 0, 16, 16, 8.01f, 8.01f, 9.1f, 8.5f});
         Query query = new Query.Knn(new float[] {8.5f, 8.5f}, 1);
 
-        assertThat(ShardSearcher.search(TestIndex.build(rows, 4, 4).openShards(true), query, Double.POSITIVE_INFINITY)
+        assertThat(TestIndex.searchShards(TestIndex.build(rows, 4, 4).openShards(true), query)
                         .ids())
                 .containsExactly(3);
     }
@@ -153,8 +151,7 @@ class SearchPruningTest {
     private long countReadBytes(byte[] file, RowBlock rows, Query query) throws IOException {
         Shard shard = Shard.open(createCountingSource(new ArrayByteSource(file)), TestIndex.INSTANCE_ID, true);
         readByteCount = 0;
-        assertThat(ShardSearcher.search(List.of(shard), query, Double.POSITIVE_INFINITY))
-                .isEqualTo(IndependentScan.scanRows(rows, query));
+        assertThat(TestIndex.searchShards(List.of(shard), query)).isEqualTo(IndependentScan.scanRows(rows, query));
         return readByteCount;
     }
 

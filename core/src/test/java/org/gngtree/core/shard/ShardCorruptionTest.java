@@ -19,7 +19,6 @@ import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.IndependentScan;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.ShardSearcher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,8 +103,7 @@ class ShardCorruptionTest {
     private void assertRightOrCorrupt(ShardSupplier supplier) throws IOException {
         for (int query = 0; query < queries.size(); query++) {
             try {
-                assertThat(ShardSearcher.search(
-                                List.of(supplier.getShard()), queries.get(query), Double.POSITIVE_INFINITY))
+                assertThat(TestIndex.searchShards(List.of(supplier.getShard()), queries.get(query)))
                         .isEqualTo(expectedHits.get(query));
             } catch (CorruptDataException exception) {
                 assertThat(exception.getMessage()).isNotBlank();
