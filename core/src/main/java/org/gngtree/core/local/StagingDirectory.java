@@ -12,9 +12,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.gngtree.core.io.DurableFiles;
 
-/** A temporary sibling of the output directory, which becomes the output in one rename or is deleted on close. */
+/** A temporary directory beside the output directory, which becomes the output in one rename or is deleted on close. */
 final class StagingDirectory implements Closeable {
     private final Path outputDirectory;
+    private final Path temporaryParent;
     private final Path path;
 
     /** Fails unless {@code outputDirectory} is absent or an empty directory. */
@@ -29,7 +30,9 @@ final class StagingDirectory implements Closeable {
                 ? outputDirectory.toRealPath()
                 : outputDirectory.toAbsolutePath().normalize();
         Path parent = Files.createDirectories(this.outputDirectory.getParent());
-        this.path = Files.createTempDirectory(parent, "." + this.outputDirectory.getFileName() + "-tmp-");
+        this.temporaryParent = Files.createTempDirectory(parent, "." + this.outputDirectory.getFileName() + "-tmp-");
+        // Only its owner can read a temporary directory, whereas the permissions of this one follow the umask.
+        this.path = Files.createDirectory(temporaryParent.resolve("index"));
     }
 
     Path getPath() {
@@ -51,16 +54,13 @@ final class StagingDirectory implements Closeable {
     void publish() throws IOException {
         DurableFiles.syncPath(path);
         Files.move(path, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(path.resolveSibling("."));
+        DurableFiles.syncPath(outputDirectory.resolveSibling("."));
     }
 
     @Override
     public void close() throws IOException {
-        if (Files.exists(path)) {
-            for (Path file : DurableFiles.listDirectory(path)) {
-                Files.delete(file);
-            }
-            Files.delete(path);
+        for (Path file : DurableFiles.listTree(temporaryParent).reversed()) {
+            Files.delete(file);
         }
     }
 }

@@ -110,6 +110,14 @@ class LocalBuilderTest {
         assertThat(LocalIndex.getManifestPath(directory)).hasBinaryContent(manifest);
     }
 
+    /** A temporary directory is private to its owner, so other users could not query an index that kept its permissions. */
+    @Test
+    void indexHasThePermissionsOfANewDirectory() throws IOException {
+        buildIndex(new ArraySource(RowBlock.wrap(1, 0, new float[] {1})), directory.resolve("index"));
+        assertThat(Files.getPosixFilePermissions(directory.resolve("index")))
+                .isEqualTo(Files.getPosixFilePermissions(Files.createDirectory(directory.resolve("other"))));
+    }
+
     /** The last block of the last pass fails, when temporary files already exist. */
     @Test
     void readFailureLeavesNoFiles(@TempDir Path otherDirectory) throws IOException {
