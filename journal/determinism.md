@@ -39,8 +39,8 @@ from depth 20 on. Such a split at least halves the id range, so the leaf size li
 
 ## The digest
 
-The digest is a SHA-256 Merkle hash of splitters, leaf boxes, ids and rows. A row enters as a 64-bit non-cryptographic hash,
-so SHA-256 reads 16 bytes per row instead of 264 at dimension 64. The digest therefore detects faults, but does not resist
+The digest is a SHA-256 Merkle hash of splitters, leaf boxes, ids and rows. A leaf's rows and ids enter as one 64-bit
+non-cryptographic checksum, so SHA-256 does not read them. The digest therefore detects faults, but does not resist
 deliberately constructed collisions of rows. A tree of one leaf has no splitter, so its digest does not depend on the seed.
 
 ## Evidence
