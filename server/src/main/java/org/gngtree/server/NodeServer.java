@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.node.ClusterNode;
@@ -91,6 +92,8 @@ public final class NodeServer {
         SecurityConfiguration tokens = configuration.security();
         HttpOptions.Security security =
                 tokens == null ? null : new HttpOptions.Security(files.readCredentials(node.name()), tokens);
+        var disk = new DirectoryDisk(directory.getBlobDirectory());
+        warmUpSearchOfRestartedWorker(disk);
         var scheduler = new SystemScheduler();
         var transport = new NettyTransport(TransportOptions.createDefault(
                 configuration.clusterId(),
@@ -104,7 +107,7 @@ public final class NodeServer {
                 new NodeRuntime(
                         scheduler,
                         transport,
-                        new DirectoryDisk(directory.getBlobDirectory()),
+                        disk,
                         AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE))),
                 node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory)) : null);
         clusterNode.start();
@@ -161,6 +164,17 @@ public final class NodeServer {
                 members,
                 tls,
                 NodeServer::haltProcess);
+    }
+
+    /**
+     * A worker that holds shards receives searches as soon as it listens. Interpreted Vector API code would then starve
+     * the compiler and the background warm-up, and answer almost nothing. See journal/query-speed.md.
+     */
+    private void warmUpSearchOfRestartedWorker(DirectoryDisk disk) throws IOException {
+        if (Kernels.getName().startsWith("simd") && disk.listFiles().stream().anyMatch(BlobNames::isShard)) {
+            LOGGER.info("{} holds shards, and compiles the search code before it listens", node.name());
+            ShardSearcher.warmUp();
+        }
     }
 
     /** Vector API code is many times slower until the JIT compiler has optimized it. */
