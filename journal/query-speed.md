@@ -188,6 +188,56 @@ replicas have no cached rows. It remains as the plan `all_replicas`. Slices and 
 With one of four workers killed, p99 over 30 s was 290 ms. With one paused, it was 56 to 288 ms for the clients of the other
 nodes, and 2,054 ms for the paused node's own clients, which is their failover timeout. No query failed.
 
+## Overload
+
+On 40 one-core workers offered 700 queries/s, the cluster answered 395/s with a median of 4 s, and the sweep reported no
+refusal. There were three reasons, and that run does not show how much each contributed:
+
+- **The sweep could not report one.** Its clients retried a 503 for 60 s. `--no-query-retries` now turns that off.
+- **The limit of 256 requests per node** is 10,240 on 40 nodes, or 17 s of work at 600 queries/s (calculated). The load
+  generator stops at 10,000.
+- **A worker measures only the wait for a search thread,** and only for one of a query's steps. Time in the kernel's run queue
+  and in socket buffers does not count. Below, workers refused nothing at k = 100 although p99 was 4 to 5 s.
+
+The receiving node sees all waiting, so it now limits its running requests to the number that it completed in the last
+second, and at least 16. A fixed smaller limit was rejected without a trial: a node that is the only endpoint needs far more
+than one of 40 does. The limit applies only after a backlog of 2 s, which exceeds a burst and a failover.
+
+**Set-up:** three workers without TLS, each pinned to one core of the shared machine, with 6M `skewed` rows. A throwaway
+open-loop generator replayed the standard load's queries singly and without retries, and was at most 23 ms late at p99. The
+rule was switched off and on in the same JVMs, three times in turn. The figures cover the last 8 s of each 12 s window.
+With k = 10,000 a node completes about 10 queries/s, as one of 40 workers does at saturation.
+
+| Offered | Rule | Answers/s | Answers, p50 in s | Answers, p99 in s | Refusals, p99 in s |
+|---|---|---|---|---|---|
+| 700/s, k = 100 | off | 395, 392, 424 | 1.9, 1.6, 1.8 | 4.2, 5.1, 3.9 | 0.13, 0.09, 0.08 |
+| | on | 368, 427, 445 | 0.9, 1.0, 0.9 | 2.5, 2.5, 2.0 | 0.09, 0.15, 0.07 |
+| 80/s, k = 10,000 | off | 20, 27, 38 | 4.5, 4.4, 5.1 | 11.1, 10.6, 12.8 | 4.4, 3.7, 8.6 |
+| | on | 27, 30, 33 | 1.9, 1.4, 1.4 | 4.1, 4.0, 3.0 | 0.07, 0.06 (0.17 for the 15% from workers), 0.05 |
+
+That generator did not check answers. `benchmarks/run rebuild` did, once with three endpoints and once with one. The audit log
+had no refusal in any window of its standard load, including the bursts during the build. It had ten during calibration,
+whose 16 threads cannot reach the new limit. **The rule was not measured on 40 machines.**
+
+**Retries still turn a lasting overload into latency.** With `benchmarks/run sweep --rates 700`, one run each, the cluster
+answered 411/s with a median of 0.6 s without retries. With retries it answered 261/s with a median of 12 s, because thousands
+of waiting clients each cost a refusal per attempt. At 550/s, before the clients paused after each refusal, the rates were 351/s
+with the rule and 361/s without, and p99 was 16 and 12 s.
+
+### A restart under load
+
+The experiment also showed that restarting all workers under load could stop the answers. Interpreted Vector API code kept
+eight search threads busy, which starved the compiler at nice 8 and the warm-up at nice 19. A worker that holds shards now runs
+the search warm-up before it listens. That took 10 to 11 s, and `cluster start` took 21 to 23 s instead of 16 to 18.
+
+| Load from the moment the nodes are ready | Warm-up in the background | Warm-up first |
+|---|---|---|
+| 100/s, answers/s in seconds 4 to 12 | 1; 6 with the admission rule | 112, with 104 refusals |
+| 50/s, answers/s in seconds 3 to 9 | 1 with the admission rule | 47 |
+| 50/s, p99 in seconds 10 to 30, alternating | 1,164 and 5,980 ms | 41 and 37 ms |
+
+A new worker has no shards and starts as before, as do the scalar kernels.
+
 ## Untried
 
 - **A tighter first bound.** At 2B rows a query takes 540 reads at the median and 4,587 at p99 for 100 hits, and contacts up
