@@ -114,6 +114,7 @@ public final class BuildQueue {
         Build.Specification specification = build.specification();
         long limit = BuildSizing.chooseSubtreeRowLimit(
                 node.settings(),
+                specification.toTreeParameters(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension(),
                 node.peers().listAvailableWorkers().size(),
@@ -122,13 +123,14 @@ public final class BuildQueue {
                         .mapToInt(Member::taskSlotCount)
                         .min()
                         .orElse(1));
-        leadership.commitCommand(new BuildCommands.StartBuild(build.id(), Math.max(limit, specification.leafSize())));
+        leadership.commitCommand(new BuildCommands.StartBuild(build.id(), limit));
     }
 
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */
     private Optional<String> findDiskShortage(Catalog catalog, Build build) {
         Build.Specification specification = build.specification();
         long requiredBytes = BuildSizing.estimateDiskBytes(
+                specification.toTreeParameters(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension(),
                 services.replicator.getPlacement(catalog).getReplicaCount());

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build;
 
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.gng.TreeParameters;
 
 /** The size estimates and limits of a build. None of them affects the tree. */
 final class BuildSizing {
@@ -9,7 +10,7 @@ final class BuildSizing {
     private static final int SHARDS_PER_TASK_SLOT = 2;
     /** Smaller subtrees make the upper tree, which every node receives, large in relation to a worker's rows. */
     private static final int PREFERRED_MIN_SUBTREE_ROW_COUNT = 100_000;
-    /** The id, the checksum and the share of the tree that accompany a row. */
+    /** The id, the checksum and the label or leaf index that accompany a row. */
     private static final int ROW_OVERHEAD_BYTES = 16;
 
     private BuildSizing() {}
@@ -20,11 +21,17 @@ final class BuildSizing {
      * @param taskSlotCount the task slots of the smallest worker
      */
     static long chooseSubtreeRowLimit(
-            ClusterSettings settings, long rowCount, int dimension, int workerCount, int taskSlotCount) {
+            ClusterSettings settings,
+            TreeParameters parameters,
+            long rowCount,
+            int dimension,
+            int workerCount,
+            int taskSlotCount) {
         long share = computeShare(settings, rowCount, workerCount);
         int shardCount = Math.max(MIN_SHARDS_PER_WORKER, SHARDS_PER_TASK_SLOT * taskSlotCount);
         long balancedLimit = Math.max(share / shardCount, Math.min(share / 2, PREFERRED_MIN_SUBTREE_ROW_COUNT));
-        return Math.max(1, Math.min(balancedLimit, settings.maxSubtreeBytes() / estimateRowBytes(1, dimension)));
+        long bytesPerRow = estimateRowBytes(1, dimension) + parameters.estimateTreeBytesPerRow(dimension);
+        return Math.max(parameters.leafSize(), Math.min(balancedLimit, settings.maxSubtreeBytes() / bytesPerRow));
     }
 
     /** Returns whether a worker can keep its share of the input on the heap. See journal/worker-scale.md. */
@@ -37,13 +44,19 @@ final class BuildSizing {
         return rowCount * (Long.BYTES + (long) dimension * Float.BYTES);
     }
 
-    static long estimateShardBytes(long rowCount, int dimension) {
+    /** Returns an upper bound of the size of rows in the shuffle, or in a shard without its tree. */
+    static long estimateEncodedBytes(long rowCount, int dimension) {
         return rowCount * (dimension * Float.BYTES + Math.ceilDiv(dimension, 2) + ROW_OVERHEAD_BYTES);
     }
 
+    static long estimateShardBytes(TreeParameters parameters, long rowCount, int dimension) {
+        return estimateEncodedBytes(rowCount, dimension) + rowCount * parameters.estimateTreeBytesPerRow(dimension);
+    }
+
     /** Returns the disk space that a build needs in the whole cluster: the replicas and the shuffle files. */
-    static long estimateDiskBytes(long rowCount, int dimension, int replicaCount) {
-        return estimateShardBytes(rowCount, dimension) * (replicaCount + 1);
+    static long estimateDiskBytes(TreeParameters parameters, long rowCount, int dimension, int replicaCount) {
+        return estimateShardBytes(parameters, rowCount, dimension) * replicaCount
+                + estimateEncodedBytes(rowCount, dimension);
     }
 
     private static long computeShare(ClusterSettings settings, long rowCount, int workerCount) {

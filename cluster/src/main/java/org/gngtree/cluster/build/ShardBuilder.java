@@ -107,9 +107,9 @@ final class ShardBuilder {
         workspace.getValues().getShardMap(job);
         String name = BlobNames.getShardName(job.buildId(), request.shardIndex());
         long rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
-        try (TemporaryFile file = workspace
-                .getStore()
-                .createTemporaryFile(BuildSizing.estimateShardBytes(rowCount, workspace.getDimension()))) {
+        long expectedBytes =
+                BuildSizing.estimateShardBytes(workspace.getParameters(), rowCount, workspace.getDimension());
+        try (TemporaryFile file = workspace.getStore().createTemporaryFile(expectedBytes)) {
             List<Subtree> subtrees = buildSubtrees(workspace, request);
             ShardSummary summary = recordStep(
                     request,

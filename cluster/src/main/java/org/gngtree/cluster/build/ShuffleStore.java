@@ -195,7 +195,8 @@ final class ShuffleStore {
         // The segments of resident partitions take over the memory that was reserved for their rows.
         SegmentFile file = new SegmentFile(
                 states.stream().allMatch(PartitionState::isResident)
-                        ? new ScratchSpace.OnHeap(node.scheduler(), BuildSizing.estimateShardBytes(rowCount, dimension))
+                        ? new ScratchSpace.OnHeap(
+                                node.scheduler(), BuildSizing.estimateEncodedBytes(rowCount, dimension))
                         : new ScratchSpace.OnDisk(
                                 node.scheduler(), workspace.getStore(), rowCount * dimension * Float.BYTES));
         try {

@@ -42,7 +42,7 @@ final class Workspace {
         Build.Specification specification = catalog.requireBuild(buildId).specification();
         this.node = node;
         this.store = store;
-        this.parameters = new TreeParameters(specification.seed(), specification.leafSize());
+        this.parameters = specification.toTreeParameters();
         this.dimension = catalog.requireDataset(specification.dataset()).dimension();
         this.subtreeRowLimit = catalog.requireBuild(buildId).subtreeRowLimit();
         this.partitions = Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount());

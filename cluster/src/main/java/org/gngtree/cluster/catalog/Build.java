@@ -7,6 +7,7 @@ import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
+import org.gngtree.core.gng.TreeParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,11 @@ public record Build(
             ExecutionPlan plan,
             boolean labelled,
             long rowCount,
-            long submitEpochMillis) {}
+            long submitEpochMillis) {
+        public TreeParameters toTreeParameters() {
+            return new TreeParameters(seed, leafSize);
+        }
+    }
 
     /** How far a build has come, and why it cannot proceed if it is waiting. */
     public record Progress(

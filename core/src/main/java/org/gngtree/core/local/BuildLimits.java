@@ -1,5 +1,7 @@
 package org.gngtree.core.local;
 
+import org.gngtree.core.gng.TreeParameters;
+
 /**
  * The sizes that keep a local build within its memory budget. None of them changes the logical tree.
  *
@@ -20,12 +22,14 @@ record BuildLimits(
     /** A row's id, label and index. */
     private static final int ROW_OVERHEAD_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
-    static BuildLimits compute(long rowCount, int dimension, int threadCount, long memoryBytes) {
+    static BuildLimits compute(
+            long rowCount, int dimension, TreeParameters parameters, int threadCount, long memoryBytes) {
         long rowBytes = (long) dimension * Float.BYTES + ROW_OVERHEAD_BYTES;
         long quarterRowCount = Math.max(1, memoryBytes / 4 / rowBytes);
         long balancedRowCount = Math.max(MIN_SHARD_BYTES / rowBytes, rowCount / threadCount / TASKS_PER_THREAD);
         long taskRowCount = Math.clamp(quarterRowCount / threadCount / 2, 1, balancedRowCount);
-        long shardRowCount = Math.min(taskRowCount, MAX_SHARD_BYTES / rowBytes);
+        long rowAndTreeBytes = rowBytes + parameters.estimateTreeBytesPerRow(dimension);
+        long shardRowCount = Math.max(1, Math.min(taskRowCount * rowBytes, MAX_SHARD_BYTES) / rowAndTreeBytes);
         int blockRowCount = (int) Math.min(taskRowCount, MAX_BLOCK_BYTES / rowBytes);
         return new BuildLimits(blockRowCount, 2 * quarterRowCount, quarterRowCount, shardRowCount, shardRowCount / 2);
     }

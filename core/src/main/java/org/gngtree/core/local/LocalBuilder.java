@@ -51,7 +51,7 @@ public final class LocalBuilder {
             throw new IllegalArgumentException("thread count must be at least 1, got " + threadCount);
         }
         long rowCount = source.getRowCount();
-        BuildLimits limits = BuildLimits.compute(rowCount, source.getDimension(), threadCount, memoryBytes);
+        BuildLimits limits = BuildLimits.compute(rowCount, source.getDimension(), parameters, threadCount, memoryBytes);
         try (StagingDirectory staging = new StagingDirectory(outputDirectory);
                 TaskPool pool = new TaskPool(Executors.newFixedThreadPool(threadCount))) {
             Kernels.warmUp();
