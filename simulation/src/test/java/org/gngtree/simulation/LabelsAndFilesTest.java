@@ -1,6 +1,7 @@
 package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,23 @@ class LabelsAndFilesTest {
                     .hasValueSatisfying(error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
             assertThat(verifyOldestVersion().problems())
                     .containsExactly("file " + blob.name() + " has no intact replica");
+        });
+    }
+
+    @Test
+    void refusesToVerifyALabelFileWithoutAReachableReplica() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(500, /* labelled= */ true);
+            runBuild();
+            Blob blob = getLabelBlob();
+            Runnable recovery = faults.disableNodes(scripted.listHolders(blob));
+            SimulatedNode coordinator =
+                    cluster.listNodes(node -> !node.isWorker()).getFirst();
+
+            assertThatThrownBy(() -> scripted.client.callNode(coordinator, api -> api.verifyVersion("dataset", null)))
+                    .hasMessageContaining(blob.name() + " cannot be verified");
+
+            recovery.run();
         });
     }
 

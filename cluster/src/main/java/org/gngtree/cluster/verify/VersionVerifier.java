@@ -135,19 +135,26 @@ public final class VersionVerifier {
                             .computeIfAbsent(worker, key -> new ArrayList<>())
                             .add(blob));
         }
-        Broadcast.callEach(
-                        node.scheduler(),
-                        STRAGGLER_POLICY,
-                        blobsByWorker.keySet(),
-                        worker -> node.peers()
-                                .callNode(
-                                        worker,
-                                        CHECK_FILES,
-                                        new BlobList(blobsByWorker.getOrDefault(worker, List.of()))))
-                .forEach((worker, reply) -> reply.values().forEach(name -> {
-                    damaged.add(name + " on " + worker);
-                    Objects.requireNonNull(usableReplicas.get(name)).remove(worker);
-                }));
+        Map<String, StringList> replies = Broadcast.callEach(
+                node.scheduler(),
+                STRAGGLER_POLICY,
+                blobsByWorker.keySet(),
+                worker -> node.peers()
+                        .callNode(worker, CHECK_FILES, new BlobList(blobsByWorker.getOrDefault(worker, List.of()))));
+        replies.forEach((worker, reply) -> reply.values().forEach(name -> {
+            damaged.add(name + " on " + worker);
+            Objects.requireNonNull(usableReplicas.get(name)).remove(worker);
+        }));
+        // The later steps read shards and chunks again, and fail by themselves if no replica is reachable.
+        usableReplicas.forEach((name, replicas) -> {
+            if (BlobNames.isLabels(name)
+                    && !replicas.isEmpty()
+                    && replicas.stream().noneMatch(replies::containsKey)) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "file " + name + " cannot be verified, because " + replicas + " did not reply");
+            }
+        });
         return usableReplicas;
     }
 
