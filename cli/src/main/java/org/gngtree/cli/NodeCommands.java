@@ -53,7 +53,7 @@ final class NodeCommands {
             @Parameters(paramLabel = "NAME", description = "The node.") String name,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            client.removeNode(name);
+            client.removeNode(name, null);
             console.printResult(Map.of("removed", name));
         }
     }

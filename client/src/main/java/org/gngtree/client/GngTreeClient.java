@@ -292,11 +292,6 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
                 .withIdempotencyKey(idempotencyKey));
     }
 
-    /** Like {@link #removeNode(String, String)}, with a generated key. */
-    public void removeNode(String node) {
-        removeNode(node, null);
-    }
-
     @Override
     public void removeNode(String node, @Nullable String idempotencyKey) {
         caller.executeCall(

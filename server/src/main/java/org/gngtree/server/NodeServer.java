@@ -171,7 +171,7 @@ public final class NodeServer {
      * the compiler and the background warm-up, and answer almost nothing. See journal/query-speed.md.
      */
     private void warmUpSearchOfRestartedWorker(DirectoryDisk disk) throws IOException {
-        if (Kernels.getName().startsWith("simd") && disk.listFiles().stream().anyMatch(BlobNames::isShard)) {
+        if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobNames::isShard)) {
             LOGGER.info("{} holds shards, and compiles the search code before it listens", node.name());
             ShardSearcher.warmUp();
         }

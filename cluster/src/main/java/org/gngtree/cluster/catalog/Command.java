@@ -12,7 +12,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(MemberCommands.RegisterNodes.class),
     @JsonSubTypes.Type(MemberCommands.SetDraining.class),
     @JsonSubTypes.Type(MemberCommands.RemoveNode.class),
-    @JsonSubTypes.Type(MemberCommands.RemoveNodeOnce.class),
     @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),
     @JsonSubTypes.Type(ImportCommands.BeginImport.class),
     @JsonSubTypes.Type(ImportCommands.AddChunks.class),

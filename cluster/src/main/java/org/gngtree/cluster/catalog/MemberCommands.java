@@ -53,7 +53,7 @@ public final class MemberCommands {
     }
 
     /** Forgets a node and its replicas. The key stops a delayed duplicate from removing a later node of that name. */
-    public record RemoveNodeOnce(String key, String node) implements Command {
+    public record RemoveNode(String key, String node) implements Command {
         private static final String KEY_PREFIX = "node-removal/";
 
         /** Returns whether {@code catalog} has applied a removal with this key, so that this one changes no member. */
@@ -63,16 +63,10 @@ public final class MemberCommands {
 
         @Override
         public long applyTo(CatalogEditor editor) {
-            return editor.applyOnce(KEY_PREFIX + key, "removing " + node, () -> new RemoveNode(node).applyTo(editor));
-        }
-    }
-
-    /** The effect of {@link RemoveNodeOnce}. Stored logs contain it as a command of its own. */
-    public record RemoveNode(String node) implements Command {
-        @Override
-        public long applyTo(CatalogEditor editor) {
-            editor.removeMember(node);
-            return 0;
+            return editor.applyOnce(KEY_PREFIX + key, "removing " + node, () -> {
+                editor.removeMember(node);
+                return 0;
+            });
         }
     }
 

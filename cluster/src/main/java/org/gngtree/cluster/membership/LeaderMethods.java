@@ -28,8 +28,8 @@ public final class LeaderMethods {
             RpcMethod.define("leader.register", RpcMethod.Purpose.CONTROL, TIMEOUT, Registration.class, Long.class);
     public static final RpcMethod<Boolean, ClusterStatus> GET_STATUS =
             RpcMethod.define("leader.status", RpcMethod.Purpose.CONTROL, TIMEOUT, Boolean.class, ClusterStatus.class);
-    public static final RpcMethod<MemberCommands.RemoveNodeOnce, Long> REMOVE_NODE = RpcMethod.define(
-            "leader.remove-node", RpcMethod.Purpose.CONTROL, TIMEOUT, MemberCommands.RemoveNodeOnce.class, Long.class);
+    public static final RpcMethod<MemberCommands.RemoveNode, Long> REMOVE_NODE = RpcMethod.define(
+            "leader.remove-node", RpcMethod.Purpose.CONTROL, TIMEOUT, MemberCommands.RemoveNode.class, Long.class);
 
     private LeaderMethods() {}
 

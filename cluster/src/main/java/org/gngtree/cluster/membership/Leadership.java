@@ -120,7 +120,7 @@ public final class Leadership {
     }
 
     /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
-    public long removeNode(MemberCommands.RemoveNodeOnce command) {
+    public long removeNode(MemberCommands.RemoveNode command) {
         awaitLog(log.awaitReadBarrier());
         Catalog catalog = getCatalog();
         if (!command.isKeyUsedIn(catalog)) {

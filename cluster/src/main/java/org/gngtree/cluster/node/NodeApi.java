@@ -298,7 +298,7 @@ final class NodeApi implements ClusterApi {
     @Override
     public void removeNode(String name, @Nullable String idempotencyKey) {
         catalogClient.callLeader(
-                LeaderMethods.REMOVE_NODE, new MemberCommands.RemoveNodeOnce(resolveKey(idempotencyKey), name));
+                LeaderMethods.REMOVE_NODE, new MemberCommands.RemoveNode(resolveKey(idempotencyKey), name));
     }
 
     /** Returns the client's idempotency key, or a random one that makes this node's own retries safe. */

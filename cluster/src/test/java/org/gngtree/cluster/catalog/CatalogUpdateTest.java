@@ -33,7 +33,8 @@ class CatalogUpdateTest {
         byte[] randomBytes = new byte[1 << 20];
         new Random(1).nextBytes(randomBytes);
         byte[] entry = new LogEntry(
-                        1, new MemberCommands.RemoveNode(Base64.getEncoder().encodeToString(randomBytes)))
+                        1,
+                        new MemberCommands.RemoveNode("key", Base64.getEncoder().encodeToString(randomBytes)))
                 .toBytes();
         stateMachine.applyCommand(1, entry);
         Catalog lagging = stateMachine.getCatalog();
