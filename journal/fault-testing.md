@@ -112,3 +112,33 @@ In both, about a sixth of the attempts got no reply, which is expected of client
 
 Neither this check nor any other test exposed the workers' running out of heap ([worker-memory.md](worker-memory.md)),
 because a million rows do not fill it. Only the 200M-row benchmark did.
+
+## Runs on 12 machines after the move to direct I/O
+
+Direct I/O and a fix of the Raft log's flush had not met a real power loss. A model that wrote none of the system ran the
+extended workload, with the availability windows fixed before each run. The earlier schedule had not aimed at the
+leader. Here it lost power, was cut off one way, was paused and had its clock moved.
+
+| Commit | Faults | Exchanges | Answers | Digests | Appends | File comparisons | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `5941c5a` | The schedule in [guarantees.md](../docs/guarantees.md#result-on-separate-machines), 450 s | 43,113 | 26,151 | 18 | 58 | 1,713 | 0 |
+| `5941c5a` | Power loss three times on all 12 machines and once on all workers, 220 s | 24,621 | 5,833 | 5 | 17 | 951 | 0 |
+| `71b41fc` | The schedule, 450 s | 41,563 | 26,084 | 26 | 52 | 2,041 | 0 |
+
+After each power loss the workers' files were hashed before the nodes started, so that repair could not hide damage.
+No node logged an exception or exited by itself.
+
+In the first run, the packet loss and the slow disk lasted 135 s instead of the intended 90, by a mistake in the
+schedule. The window that follows the last recovery therefore began after the clients had stopped, and was left out.
+The third run has it.
+
+| Observation | Detail |
+|---|---|
+| The first election after all coordinators start is slow | 6 to 14 s from joining the Raft group to a leader, on one core. With a running majority, the leader's power loss cost 3 to 5 s. |
+| Faults cost latency | In the third run the median of the successful queries stayed at 13 to 28 ms in every phase, and the 99th percentile was 0.9 to 3.3 s before all machines lost power. During the replacement the slowest answer took 5.1 to 5.3 s on each undisturbed node, which was not traced, and 27 s on the worker with the slow disk. |
+| The logs do not show the faults | No line says that a worker was declared down or came back. |
+| This power loss is weak for bulk data | The machines keep direct writes, and any fsync saves all creations and renames. The `skipped-blob-fsync` patch was not run on them, so it is unknown whether they would expose it. |
+
+The deployment guide was followed on six of these machines, with both example clients and a rotation of the
+certificates. The machines do not boot systemd, so the units passed only `systemd-analyze verify`, and their command ran
+as the service user without the sandbox.
