@@ -18,6 +18,9 @@ public final class BuildCommands {
 
     private static final int MAX_PARTITION_COUNT = 100_000;
 
+    /** One task holds several copies of a leaf, and a leaf cannot be divided among tasks. */
+    private static final int MAX_LEAF_BYTES = 32 << 20;
+
     private BuildCommands() {}
 
     /** Throws if a parameter of {@code request} is out of range. */
@@ -27,6 +30,17 @@ public final class BuildCommands {
         }
         if (request.partitions() != null) {
             Arguments.checkRange("partitions", request.partitions(), 1, MAX_PARTITION_COUNT);
+        }
+    }
+
+    /** Throws if a leaf of {@code leafSize} rows of {@code dataset} would be too large for a worker's memory. */
+    static void checkLeafSize(Dataset dataset, int leafSize) {
+        int maxLeafSize = MAX_LEAF_BYTES / (dataset.dimension() * Float.BYTES);
+        if (leafSize > maxLeafSize) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "leaf_size must be at most " + maxLeafSize + " for dimension " + dataset.dimension() + ", got "
+                            + leafSize);
         }
     }
 
@@ -76,7 +90,9 @@ public final class BuildCommands {
         }
 
         private long queueBuild(CatalogEditor editor) {
-            DatasetInput input = editor.getBase().requireDataset(dataset).input();
+            Dataset current = editor.getBase().requireDataset(dataset);
+            checkLeafSize(current, leafSize);
+            DatasetInput input = current.input();
             Build.Specification specification = new Build.Specification(
                     dataset,
                     seed,

@@ -1,5 +1,7 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Objects;
+import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ public final class ScheduleCommands {
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce("schedule/" + dataset + "/" + key, definition.describeParameters(), () -> {
                 Dataset current = editor.getBase().requireDataset(dataset);
+                BuildCommands.checkLeafSize(
+                        current,
+                        Objects.requireNonNullElse(definition.build().leafSize(), BuildRequest.DEFAULT_LEAF_SIZE));
                 Schedule previous = current.schedule();
                 editor.putDataset(current.withSchedule(new Schedule(
                         editor.getBase().revision() + 1,
