@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides, from the heartbeats that the leader receives during one term, which nodes are silent.
@@ -16,6 +18,8 @@ import java.util.stream.Collectors;
  * paused. The timeout then grows with the member count, which gives the leader time to work through its backlog.
  */
 final class FailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
     /** How long after it is due a heartbeat times out. It counts as overdue after half of that. */
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -49,6 +53,7 @@ final class FailureDetector {
             Set<String> remaining = new TreeSet<>(silentNodes);
             remaining.remove(name);
             silentNodes = remaining;
+            LOG.info("{} is up again", name);
         }
         heartbeats.put(name, new ReceivedHeartbeat(heartbeat, nanoTime));
     }
@@ -70,6 +75,9 @@ final class FailureDetector {
         silentNodes = members.stream()
                 .filter(name -> previous.contains(name) || getSilenceNanos(name, nanoTime) > timeoutNanos)
                 .collect(Collectors.toCollection(TreeSet::new));
+        silentNodes.stream()
+                .filter(name -> !previous.contains(name))
+                .forEach(name -> LOG.warn("{} is down: no heartbeat for {} ms", name, timeoutNanos / 1_000_000));
     }
 
     /** Returns the silent nodes in name order. The set is never modified. */
