@@ -2,21 +2,16 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.QueryScenario.DATASET;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ApiJson;
-import org.gngtree.api.BuildRequest;
-import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
@@ -24,35 +19,21 @@ import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.core.filter.ReferenceDistance;
 import org.gngtree.core.search.Query;
 import org.gngtree.simulation.cluster.Client;
-import org.gngtree.simulation.cluster.ClusterShape;
-import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
-import org.gngtree.simulation.runtime.EventLoop;
-import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
 
 /** Scripted scenarios for batches, deadlines, row lookup and answers that exceed the interactive limits. */
 class QueryFeaturesTest {
-    private static final String DATASET = "dataset";
+
     private static final float[] PROBE = {0.25f, 0.5f};
     private static final QueryRequest FULL_BOX = QueryRequest.createBox(new float[] {-9, -9}, new float[] {9, 9});
 
-    private final EventLoop loop = new EventLoop(1, null);
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            loop,
-            new ClusterShape(
-                    1,
-                    4,
-                    1,
-                    1_000_000,
-                    new Machine.Hardware(1, 1_000_000, 1_000_000),
-                    ClusterSettings.createDefault(List.of("coordinator-0"), 4, 1L << 30)),
-            NodeFactory.PRODUCTION);
-    private final Client client = new Client(cluster);
+    private final QueryScenario scenario = new QueryScenario(4);
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Client client = scenario.client;
 
     @Test
     void batchEqualsTheScanWithAndWithoutAWorker() {
@@ -65,14 +46,14 @@ class QueryFeaturesTest {
                 FULL_BOX);
         runScenario(100_000, () -> {
             List<Answer> expected = queries.stream()
-                    .map(query -> callApi(api -> api.runScan(DATASET, query)))
+                    .map(query -> scenario.callApi(api -> api.runScan(DATASET, query)))
                     .toList();
             QueryPlan relayPlan = new QueryPlan(QueryPlan.FanOut.RELAY, QueryPlan.Seeds.ALL_REPLICAS);
             for (int attempt = 0; attempt < 4; attempt++) {
                 QueryPlan plan = attempt % 2 == 0 ? QueryPlan.DEFAULT : relayPlan;
                 QueryBatchRequest batch = QueryBatchRequest.create(
                         queries.stream().map(query -> query.withPlan(plan)).toList());
-                List<Answer> answers = callApi(api -> api.runQueryBatch(DATASET, batch));
+                List<Answer> answers = scenario.callApi(api -> api.runQueryBatch(DATASET, batch));
                 assertThat(answers)
                         .extracting(Answer::ids)
                         .containsExactlyElementsOf(
@@ -89,7 +70,7 @@ class QueryFeaturesTest {
                 assertThat(answers.getLast().explain()).isNull();
 
                 long id = answers.getFirst().ids()[0];
-                float[] row = callApi(api -> api.getRow(DATASET, id)).vector();
+                float[] row = scenario.callApi(api -> api.getRow(DATASET, id)).vector();
                 assertThat(ReferenceDistance.computeSquaredDistance(PROBE, row, 0))
                         .isEqualTo(answers.getFirst().squaredDistances()[0]);
                 if (attempt == 1) {
@@ -106,15 +87,16 @@ class QueryFeaturesTest {
                 .mapToObj(index -> QueryRequest.createKnn(new float[] {0.25f + index * 1e-4f, 0.5f}, 100))
                 .toList();
         runScenario(50_000, () -> {
-            List<long[]> expected = callApi(api -> api.runScanBatch(DATASET, QueryBatchRequest.create(burst))).stream()
-                    .map(Answer::ids)
-                    .toList();
+            List<long[]> expected =
+                    scenario.callApi(api -> api.runScanBatch(DATASET, QueryBatchRequest.create(burst))).stream()
+                            .map(Answer::ids)
+                            .toList();
             for (int attempt = 0; attempt < 2; attempt++) {
                 for (QueryPlan.FanOut fanOut : QueryPlan.FanOut.values()) {
                     QueryPlan plan = new QueryPlan(fanOut, QueryPlan.Seeds.ALL_REPLICAS);
                     QueryBatchRequest batch = QueryBatchRequest.create(
                             burst.stream().map(query -> query.withPlan(plan)).toList());
-                    List<Answer> answers = callApi(api -> api.runQueryBatch(DATASET, batch));
+                    List<Answer> answers = scenario.callApi(api -> api.runQueryBatch(DATASET, batch));
                     assertThat(answers).extracting(Answer::ids).containsExactlyElementsOf(expected);
                 }
                 cluster.getNode("worker-2").getMachine().cutPower();
@@ -136,8 +118,8 @@ class QueryFeaturesTest {
                     api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(List.of(half, half))),
                     ErrorCode.TOO_MANY_HITS,
                     "the batch");
-            long[] first = callApi(api -> api.runQuery(DATASET, half)).ids();
-            long[] second = callApi(api -> api.runQuery(DATASET, half.withPage(599_999L, 600_000)))
+            long[] first = scenario.callApi(api -> api.runQuery(DATASET, half)).ids();
+            long[] second = scenario.callApi(api -> api.runQuery(DATASET, half.withPage(599_999L, 600_000)))
                     .ids();
             assertThat(Arrays.equals(first, LongStream.range(0, 600_000).toArray()))
                     .isTrue();
@@ -154,10 +136,11 @@ class QueryFeaturesTest {
             for (float lower : new float[] {-1, -0.5f, 0}) {
                 QueryRequest query =
                         QueryRequest.createBox(new float[] {lower, lower}, new float[] {lower + 0.99f, lower + 0.99f});
-                Answer answer = callApi(api -> api.runQuery(DATASET, query.withExplain()));
+                Answer answer = scenario.callApi(api -> api.runQuery(DATASET, query.withExplain()));
                 assertThat(Arrays.equals(
                                 answer.ids(),
-                                callApi(api -> api.runScan(DATASET, query)).ids()))
+                                scenario.callApi(api -> api.runScan(DATASET, query))
+                                        .ids()))
                         .isTrue();
                 maxRoundCount = Math.max(
                         maxRoundCount,
@@ -174,8 +157,9 @@ class QueryFeaturesTest {
     void pageOfSortedInputEqualsTheScan() {
         runScenario(new GenerateRequest(200_000L, "skewed", 1L, 2, true), () -> {
             QueryRequest page = QueryRequest.createRadius(PROBE, 100).withPage(10L, 40_000);
-            assertThat(callApi(api -> api.runQuery(DATASET, page)).ids())
-                    .isEqualTo(callApi(api -> api.runScan(DATASET, page)).ids());
+            assertThat(scenario.callApi(api -> api.runQuery(DATASET, page)).ids())
+                    .isEqualTo(
+                            scenario.callApi(api -> api.runScan(DATASET, page)).ids());
         });
     }
 
@@ -185,7 +169,7 @@ class QueryFeaturesTest {
         runScenario(1000, () -> {
             assertError(
                     api -> api.runQuery(DATASET, valid.withTimeout(1e-4)), ErrorCode.DEADLINE_EXCEEDED, "timed out");
-            assertThat(callApi(api -> api.runQuery(DATASET, valid.withTimeout(10.0)))
+            assertThat(scenario.callApi(api -> api.runQuery(DATASET, valid.withTimeout(10.0)))
                             .ids())
                     .hasSize(1);
             assertError(
@@ -208,14 +192,10 @@ class QueryFeaturesTest {
     }
 
     private void assertError(Function<ClusterApi, Object> call, ErrorCode expectedCode, String expectedMessage) {
-        assertThatThrownBy(() -> callApi(call))
+        assertThatThrownBy(() -> scenario.callApi(call))
                 .hasMessageContaining(expectedMessage)
                 .isInstanceOfSatisfying(
                         ApiException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
-    }
-
-    private <T> T callApi(Function<ClusterApi, T> call) {
-        return client.callNode(cluster.getNode("worker-0"), call);
     }
 
     private void runScenario(long rowCount, Runnable checks) {
@@ -223,21 +203,8 @@ class QueryFeaturesTest {
     }
 
     private void runScenario(GenerateRequest rows, Runnable checks) {
-        AtomicBoolean isComplete = new AtomicBoolean();
-        CompletableFuture<Void> scenario = client.startTask(() -> {
-            client.callWithRetries("generate", api -> api.generateDataset(DATASET, rows, "generate"));
-            BuildRequest request = ApiJson.MAPPER.readValue("{}", BuildRequest.class);
-            long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build"))
-                    .id();
-            while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
-                client.sleep(Duration.ofSeconds(1));
-            }
-            checks.run();
-            isComplete.set(true);
-        });
-        loop.runUntil(scenario::isDone);
-
-        assertThat(loop.getTrace().getViolation()).isNull();
-        assertThat(isComplete).isTrue();
+        scenario.runChecks(
+                () -> client.callWithRetries("generate", api -> api.generateDataset(DATASET, rows, "generate")),
+                checks);
     }
 }

@@ -2,52 +2,29 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gngtree.simulation.QueryScenario.DATASET;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ApiJson;
-import org.gngtree.api.BuildRequest;
-import org.gngtree.api.BuildState;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.cluster.Client;
-import org.gngtree.simulation.cluster.ClusterShape;
-import org.gngtree.simulation.cluster.NodeFactory;
-import org.gngtree.simulation.cluster.SimulatedCluster;
-import org.gngtree.simulation.runtime.EventLoop;
-import org.gngtree.simulation.runtime.Machine;
 import org.junit.jupiter.api.Test;
 
 /** Scripted scenarios for the limits that protect the receiving node. Row {@code id} is the vector {@code [id]}. */
 class QueryLimitsTest {
-    private static final String DATASET = "dataset";
 
-    private final EventLoop loop = new EventLoop(1, null);
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            loop,
-            new ClusterShape(
-                    1,
-                    1,
-                    1,
-                    1_000_000,
-                    new Machine.Hardware(1, 1_000_000, 1_000_000),
-                    ClusterSettings.createDefault(List.of("coordinator-0"), 1, 1L << 30)),
-            NodeFactory.PRODUCTION);
-    private final Client client = new Client(cluster);
+    private final QueryScenario scenario = new QueryScenario(1);
+    private final Client client = scenario.client;
 
     @Test
     void overlappingAnswersOfABatchHaveTheirOwnLabels() {
@@ -93,11 +70,7 @@ class QueryLimitsTest {
     }
 
     private List<Answer> runBatch(QueryRequest... queries) {
-        return callApi(api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(List.of(queries))));
-    }
-
-    private <T> T callApi(Function<ClusterApi, T> call) {
-        return client.callNode(cluster.getNode("worker-0"), call);
+        return scenario.callApi(api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(List.of(queries))));
     }
 
     private void importRows(int rowCount, int labelLength) {
@@ -121,19 +94,6 @@ class QueryLimitsTest {
     }
 
     private void runScenario(int rowCount, int labelLength, Runnable checks) {
-        CompletableFuture<Void> scenario = client.startTask(() -> {
-            importRows(rowCount, labelLength);
-            BuildRequest request = ApiJson.MAPPER.readValue("{}", BuildRequest.class);
-            long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build"))
-                    .id();
-            while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
-                client.sleep(Duration.ofSeconds(1));
-            }
-            checks.run();
-        });
-        loop.runUntil(scenario::isDone);
-
-        assertThat(loop.getTrace().getViolation()).isNull();
-        assertThat(scenario).isDone();
+        scenario.runChecks(() -> importRows(rowCount, labelLength), checks);
     }
 }

@@ -1,0 +1,60 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.runtime.EventLoop;
+import org.gngtree.simulation.runtime.Machine;
+
+/** One coordinator and one built dataset with the default settings, for scripted checks of queries. */
+final class QueryScenario {
+    static final String DATASET = "dataset";
+
+    final SimulatedCluster cluster;
+    final Client client;
+    private final EventLoop loop = new EventLoop(1, null);
+
+    QueryScenario(int workerCount) {
+        ClusterSettings settings = ClusterSettings.createDefault(List.of("coordinator-0"), workerCount, 1L << 30);
+        ClusterShape shape =
+                new ClusterShape(1, workerCount, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        cluster = new SimulatedCluster(loop, shape, NodeFactory.PRODUCTION);
+        client = new Client(cluster);
+    }
+
+    <T> T callApi(Function<ClusterApi, T> call) {
+        return client.callNode(cluster.getNode("worker-0"), call);
+    }
+
+    /** Runs {@code importer}, which fills {@link #DATASET}, builds a version, and then runs {@code checks}. */
+    void runChecks(Runnable importer, Runnable checks) {
+        AtomicBoolean isComplete = new AtomicBoolean();
+        CompletableFuture<Void> scenario = client.startTask(() -> {
+            importer.run();
+            BuildRequest request = new BuildRequest(null, null, null);
+            long buildId = client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build"))
+                    .id();
+            while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
+                client.sleep(Duration.ofSeconds(1));
+            }
+            checks.run();
+            isComplete.set(true);
+        });
+        loop.runUntil(scenario::isDone);
+
+        assertThat(loop.getTrace().getViolation()).isNull();
+        assertThat(isComplete).isTrue();
+    }
+}
