@@ -124,19 +124,21 @@ leader. Here it lost power, was cut off one way, was paused and had its clock mo
 | `5941c5a` | The schedule in [guarantees.md](../docs/guarantees.md#result-on-separate-machines), 450 s | 43,113 | 26,151 | 18 | 58 | 1,713 | 0 |
 | `5941c5a` | Power loss three times on all 12 machines and once on all workers, 220 s | 24,621 | 5,833 | 5 | 17 | 951 | 0 |
 | `71b41fc` | The schedule, 450 s | 41,563 | 26,084 | 26 | 52 | 2,041 | 0 |
+| `64d6d1f` | The schedule, 450 s | 40,161 | 25,877 | 25 | 48 | 1,804 | 0 |
 
 After each power loss the workers' files were hashed before the nodes started, so that repair could not hide damage.
 No node logged an exception or exited by itself.
 
 In the first run, the packet loss and the slow disk lasted 135 s instead of the intended 90, by a mistake in the
 schedule. The window that follows the last recovery therefore began after the clients had stopped, and was left out.
-The third run has it.
+The third and fourth runs have it.
 
 | Observation | Detail |
 |---|---|
-| The first election after all coordinators start is slow | 6 to 14 s from joining the Raft group to a leader, on one core. With a running majority, the leader's power loss cost 3 to 5 s. |
-| Faults cost latency | In the third run the median of the successful queries stayed at 13 to 28 ms in every phase, and the 99th percentile was 0.9 to 3.3 s before all machines lost power. During the replacement the slowest answer took 5.1 to 5.3 s on each undisturbed node, which was not traced, and 27 s on the worker with the slow disk. |
-| The logs do not show the faults | No line says that a worker was declared down or came back. |
+| The first election after all coordinators start is slow | 6 to 14 s from joining the Raft group to a leader, on one core. With a running majority, the leader's power loss cost 3 to 5 s in the earlier runs. In the fourth it cost 12 s, which was not traced; the other two coordinators had restarted 15 and 31 s earlier. The first answer after all machines lost power took 18 s in the third run and 26 s in the fourth, of which 24 s passed before there was a leader. |
+| Faults cost latency | In the third run the median of the successful queries stayed at 13 to 28 ms in every phase, and the 99th percentile was 0.9 to 3.3 s before all machines lost power. During the replacement the slowest answer took 5.1 to 5.3 s on each undisturbed node, and 27 s on the worker with the slow disk. In the fourth run the medians were 12 to 30 ms, the 99th percentiles 0.6 to 4.4 s, and those slowest answers 5.1 to 5.4 s and 16 s. |
+| The 5.1 s answers match a hedge delay | `LARGE_HEDGE` in `ProbeDispatcher` waits at least 5 s before it repeats a large range query on another replica. This is a reading of the code, not a trace. In the fourth run, all 45 requests that took 4.9 to 5.6 s during the replacement contained a box over all rows. |
+| The leader now logs nodes going down and returning | In the first three runs no line said so. The fourth has 15 `is down` warnings, all for nodes under a fault, and `is up again` lines. Only the current leader logs, so a return has no line if the leader changed in between. |
 | This power loss is weak for bulk data | The machines keep direct writes, and any fsync saves all creations and renames. The `skipped-blob-fsync` patch was not run on them, so it is unknown whether they would expose it. |
 
 The deployment guide was followed on six of these machines, with both example clients and a rotation of the
