@@ -14,6 +14,8 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |
 | | [direct-io](direct-io.md) | Bypassing the page cache, and a heap that never grows |
 | | [worker-scale](worker-scale.md) | Ten times the rows on one core, and resident rows on 32 cores |
+| | [rebuild-runs](rebuild-runs.md) | Every large rebuild, and how much the machines vary |
+| | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
