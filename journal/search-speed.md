@@ -176,6 +176,22 @@ Removing one guard at a time fails the properties for this many of the 14 input 
 
 The last are 2^-34 or less, beside an assignment margin of at least 2^-15, so they rest on the analysis in the comments.
 
+## A slowdown after the kernels were split
+
+`21925fe` and `e9aa34e` alternated three times on an idle machine. Measured ms per single query on 2M `manifold` rows:
+
+| Commit | k = 10 | k = 100 | k = 1,000 | Radius |
+|---|---|---|---|---|
+| `21925fe` | 2.07, 2.06, 2.07 | 4.00, 3.83, 3.93 | 11.9, 10.8, 11.3 | 4.08, 3.19, 3.31 |
+| `e9aa34e` | 2.42, 2.19, 2.32 | 4.94, 4.85, 4.39 | 10.5, 13.2, 11.1 | 3.15, 3.32, 3.22 |
+
+**The two workloads that run first are 12% and 23% slower,** and the ranges do not overlap. The later workloads, `uniform`, the real
+rows and construction show no clear difference. The cause is not isolated. The candidates are later JIT compilation since the filter kernels became
+three classes (`fb31b13`), and shards that are 1% smaller ([small-leaves.md](small-leaves.md)).
+
+An earlier comparison of `e9aa34e` with Faiss ran on a busy host, where Faiss' single queries took 56 to 135 ms instead of 31 to 38. It gave 15x to 18x on
+`manifold`, 2.5x to 4.5x on `uniform` and 3.3x to 4.5x on the real rows, and for construction 1.6x to 2.1x. The docs use the idle machine's lower ratios.
+
 ## Untried
 
 - A radius for each row's quantization error, or 5-bit codes, for fewer reads; both enlarge the shards.
