@@ -217,7 +217,8 @@ With k = 10,000 a node completes about 10 queries/s, as one of 40 workers does a
 
 That generator did not check answers. `benchmarks/run rebuild` did, once with three endpoints and once with one. The audit log
 had no refusal in any window of its standard load, including the bursts during the build. It had ten during calibration,
-whose 16 threads cannot reach the new limit. **The rule was not measured on 40 machines.**
+whose 16 threads cannot reach the new limit. On 40 machines at `e9aa34e`, in one run without retries, an offered 700/s gave
+361 answers/s and 42% refusals, and the slowest requests still took 6 to 8 s. There was no run without the rule on those machines.
 
 **Retries still turn a lasting overload into latency.** With `benchmarks/run sweep --rates 700`, one run each, the cluster
 answered 411/s with a median of 0.6 s without retries. With retries it answered 261/s with a median of 12 s, because thousands
