@@ -164,6 +164,7 @@ final class MessageGate {
             RaftServer.Division division = checkMessage(request.getServerRequest(), request.getLeaderTerm());
             boolean retransmission = containsLastEntry(division, request);
             boolean overtakesWrite = retransmission && !lastWrite.isDone();
+            boolean repeatsAcknowledgement = isHeartbeatAfterFlushedEntry(division, request);
             CompletableFuture<AppendEntriesReplyProto> pendingReply =
                     division.getRaftServer().appendEntriesAsync(request);
             if (!retransmission && containsLastEntry(division, request)) {
@@ -179,9 +180,16 @@ final class MessageGate {
                     throw new CompletionException(new IOException(name + " cannot acknowledge index "
                             + reply.getMatchIndex() + " in term " + request.getLeaderTerm()));
                 }
-                return reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
-                        ? LogReconciler.skipConflictingEntries(division.getRaftLog(), reply)
-                        : reply;
+                return switch (reply.getResult()) {
+                    case SUCCESS ->
+                        repeatsAcknowledgement
+                                ? reply.toBuilder()
+                                        .setMatchIndex(request.getPreviousLog().getIndex())
+                                        .build()
+                                : reply;
+                    case INCONSISTENCY -> LogReconciler.skipConflictingEntries(division.getRaftLog(), reply);
+                    default -> reply;
+                };
             });
         } finally {
             messageLock.unlock();
@@ -228,6 +236,17 @@ final class MessageGate {
                         .setCandidateLastEntry(TermIndex.valueOf(term, 0).toProto())
                         .build());
         synchronizer.syncTermFile();
+    }
+
+    /**
+     * In Ratis, the reply to a heartbeat acknowledges nothing, and an entry whose reply was lost is not sent again. A
+     * leader accepts no command before its first entry commits, so it would wait forever.
+     */
+    private boolean isHeartbeatAfterFlushedEntry(RaftServer.Division division, AppendEntriesRequestProto request) {
+        return request.getEntriesCount() == 0
+                && request.hasPreviousLog()
+                && lastWrite.isDone()
+                && request.getPreviousLog().getIndex() <= division.getRaftLog().getFlushIndex();
     }
 
     private static boolean containsLastEntry(RaftServer.Division division, AppendEntriesRequestProto request) {

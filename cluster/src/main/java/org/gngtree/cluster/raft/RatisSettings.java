@@ -60,7 +60,7 @@ final class RatisSettings {
         RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
         GrpcConfigKeys.Server.setHost(properties, options.bindHost());
         GrpcConfigKeys.Server.setPort(properties, Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
-        // On one stream, replies stay in order, and a follower whose disk hangs stops answering heartbeats too.
+        // Heartbeats share the connection of the entries, so that their replies show whether it has gone silent.
         GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
         // The default delay grows to 5 s, longer than an election timeout.
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,5, 250ms," + Integer.MAX_VALUE / 2);

@@ -96,16 +96,9 @@ final class LoopbackGroup implements Closeable {
     }
 
     RatisOptions createOptions(int index) {
-        List<Member> view =
-                members.stream().map(member -> routeMember(index, member)).toList();
-        return new RatisOptions(
-                members.get(index).name(),
-                clusterId,
-                getDirectory(index),
-                "127.0.0.1",
-                view,
-                credentials.apply(index),
-                () -> failedMembers.add(index));
+        return createOptions(
+                index,
+                members.stream().map(member -> routeMember(index, member)).toList());
     }
 
     Path getDirectory(int index) {
@@ -155,6 +148,18 @@ final class LoopbackGroup implements Closeable {
             running.put(index, member);
             member.log().startMember(member.stateMachine(), (address, message) -> sendMessage(index, address, message));
         }
+    }
+
+    /** Starts a member with a closed gate and without polls, watchdog or forwarders. The caller closes it. */
+    RatisMember startUnsupervisedMember(int index) throws IOException {
+        RatisOptions options = createOptions(index, members);
+        MemberState state = MemberStorage.openStorage(options, false).getState();
+        return new RatisMember(
+                options,
+                new PollResult(Map.of(options.name(), state), options.getMemberNames()),
+                new RecordingStateMachine(),
+                name -> members.get(options.getMemberNames().indexOf(name)),
+                _ -> failedMembers.add(index));
     }
 
     /** Disconnects the members at the same instant, as a crash would, and then closes them. */
@@ -305,6 +310,17 @@ final class LoopbackGroup implements Closeable {
     public void close() {
         forwarders.values().forEach(TcpForwarder::close);
         stopMembers(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    private RatisOptions createOptions(int index, List<Member> view) {
+        return new RatisOptions(
+                members.get(index).name(),
+                clusterId,
+                getDirectory(index),
+                "127.0.0.1",
+                view,
+                credentials.apply(index),
+                () -> failedMembers.add(index));
     }
 
     private CompletableFuture<byte[]> sendMessage(int source, String address, byte[] message) {

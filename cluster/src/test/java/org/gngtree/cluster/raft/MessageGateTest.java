@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -31,7 +30,7 @@ class MessageGateTest {
     @Test
     void acknowledgesNoRetransmissionBeforeQueuedTruncation(@TempDir Path directory) throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(directory, 3);
-                RatisMember member = startFollower(group.createOptions(0))) {
+                RatisMember member = startFollower(group)) {
             assertThat(appendEntries(1, 0, 4)).succeedsWithin(TIMEOUT);
             CompletableFuture<AppendEntriesReplyProto> replacement;
             // The log's writer needs this monitor before each flush.
@@ -48,23 +47,61 @@ class MessageGateTest {
         }
     }
 
-    private RatisMember startFollower(RatisOptions followerOptions) throws IOException {
-        options = followerOptions;
-        MemberState state = MemberStorage.openStorage(options, false).getState();
-        follower = new RatisMember(
-                options,
-                new PollResult(Map.of(options.name(), state), options.getMemberNames()),
-                new RecordingStateMachine(),
-                name -> options.members().get(options.getMemberNames().indexOf(name)),
-                _ -> {});
+    /** A heartbeat repeats a lost acknowledgement, under the same conditions as a retransmission. */
+    @Test
+    void heartbeatAcknowledgesOnlyFlushedEntries(@TempDir Path directory) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(directory, 3);
+                RatisMember member = startFollower(group)) {
+            assertThat(appendEntries(1, 0, 4)).succeedsWithin(TIMEOUT);
+            assertThat(sendHeartbeat(1, TermIndex.valueOf(1, 3)))
+                    .as("an earlier entry")
+                    .isEqualTo(3);
+            assertThat(sendHeartbeat(1, TermIndex.valueOf(1, 5)))
+                    .as("a missing entry")
+                    .isNegative();
+            assertThat(sendHeartbeat(1, TermIndex.valueOf(2, 4)))
+                    .as("a conflicting entry")
+                    .isNegative();
+            CompletableFuture<AppendEntriesReplyProto> replacement;
+            synchronized (member.getSynchronizer()) {
+                appendEntries(1, 5, 5);
+                assertThat(sendHeartbeat(1, TermIndex.valueOf(1, 5)))
+                        .as("an unflushed entry")
+                        .isNegative();
+                replacement = appendEntries(2, 1, 2);
+                assertThat(sendHeartbeat(2, TermIndex.valueOf(2, 2)))
+                        .as("an entry behind a queued truncation")
+                        .isNegative();
+            }
+            assertThat(replacement).succeedsWithin(TIMEOUT);
+            assertThat(sendHeartbeat(2, TermIndex.valueOf(2, 2)))
+                    .as("the last entry")
+                    .isEqualTo(2);
+            assertThat(sendHeartbeat(1, TermIndex.valueOf(1, 0)))
+                    .as("a deposed leader")
+                    .isNegative();
+        }
+    }
+
+    private RatisMember startFollower(LoopbackGroup group) throws IOException {
+        options = group.createOptions(0);
+        follower = group.startUnsupervisedMember(0);
         follower.getGate().setOpen(true);
         return follower;
     }
 
-    /** The member with the index {@code term} is the leader, and the entry before {@code firstIndex} has term 1. */
-    private CompletableFuture<AppendEntriesReplyProto> appendEntries(int term, int firstIndex, int lastIndex)
-            throws IOException {
-        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+    /** Returns the match index of the reply. */
+    private long sendHeartbeat(int term, TermIndex previous) throws IOException {
+        return follower.getGate()
+                .handleAppendRequest(
+                        createRequest(term).setPreviousLog(previous.toProto()).build())
+                .join()
+                .getMatchIndex();
+    }
+
+    /** The member with the index {@code term} is the leader. */
+    private AppendEntriesRequestProto.Builder createRequest(int term) {
+        return AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(
                                 ByteString.copyFromUtf8(options.getMemberNames().get(term)))
@@ -72,6 +109,12 @@ class MessageGateTest {
                         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(options.clusterId()))))
                 .setLeaderTerm(term)
                 .setLeaderCommit(-1);
+    }
+
+    /** The entry before {@code firstIndex} has term 1. */
+    private CompletableFuture<AppendEntriesReplyProto> appendEntries(int term, int firstIndex, int lastIndex)
+            throws IOException {
+        AppendEntriesRequestProto.Builder request = createRequest(term);
         if (firstIndex > 0) {
             request.setPreviousLog(TermIndex.valueOf(1, firstIndex - 1).toProto());
         }
