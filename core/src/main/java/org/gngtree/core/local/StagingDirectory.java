@@ -18,7 +18,7 @@ final class StagingDirectory implements Closeable {
     private final Path temporaryParent;
     private final Path path;
 
-    /** Fails unless {@code outputDirectory} is absent or an empty directory. */
+    /** Fails unless {@code outputDirectory} is absent, or an empty directory that is not a mount point. */
     StagingDirectory(Path outputDirectory) throws IOException {
         boolean exists = Files.exists(outputDirectory);
         if (exists
@@ -30,6 +30,10 @@ final class StagingDirectory implements Closeable {
                 ? outputDirectory.toRealPath()
                 : outputDirectory.toAbsolutePath().normalize();
         Path parent = Files.createDirectories(this.outputDirectory.getParent());
+        if (exists && !Files.getFileStore(this.outputDirectory).equals(Files.getFileStore(parent))) {
+            throw new IOException("output " + outputDirectory
+                    + " is a mount point, which the final rename cannot replace; choose a directory inside it");
+        }
         this.temporaryParent = Files.createTempDirectory(parent, "." + this.outputDirectory.getFileName() + "-tmp-");
         // Only its owner can read a temporary directory, whereas the permissions of this one follow the umask.
         this.path = Files.createDirectory(temporaryParent.resolve("index"));
