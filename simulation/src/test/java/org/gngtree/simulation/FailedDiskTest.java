@@ -28,7 +28,9 @@ class FailedDiskTest {
                     descriptor,
                     settings,
                     new NodeRuntime(
-                            runtime.scheduler(), runtime.transport(), wrapDisk(descriptor.name(), runtime.disk())),
+                            runtime.scheduler(),
+                            runtime.transport(),
+                            injectFailures(descriptor.name(), Disk.class, runtime.disk())),
                     log));
 
     @Test
@@ -43,9 +45,24 @@ class FailedDiskTest {
 
     @Test
     void replacesADamagedReplicaOnAReadOnlyDisk() {
+        checkDamagedReplicaIsReplaced(WRITE_METHODS);
+    }
+
+    @Test
+    void replacesADamagedReplicaOnADiskThatCreatesFilesButFailsEveryAppend() {
+        checkDamagedReplicaIsReplaced(List.of("appendBytes"));
+    }
+
+    /** A device error may surface only when the page cache is written back. */
+    @Test
+    void replacesADamagedReplicaOnADiskThatFailsEveryFsync() {
+        checkDamagedReplicaIsReplaced(List.of("syncContents"));
+    }
+
+    private void checkDamagedReplicaIsReplaced(List<String> methods) {
         scripted.runScenario(() -> {
             SimulatedNode holder = importChunk();
-            failingMethods.addAll(WRITE_METHODS);
+            failingMethods.addAll(methods);
             holder.getMachine()
                     .getDisk()
                     .getFiles()
@@ -73,17 +90,20 @@ class FailedDiskTest {
         scripted.convergence.awaitStorage();
     }
 
-    private Disk wrapDisk(String nodeName, Disk disk) {
-        return (Disk) Proxy.newProxyInstance(
-                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+    private <T> T injectFailures(String nodeName, Class<T> type, T target) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     if (nodeName.equals(failedWorker) && failingMethods.contains(method.getName())) {
                         throw new IOException("Input/output error");
                     }
                     try {
-                        return method.invoke(disk, arguments);
+                        Object result = method.invoke(target, arguments);
+                        return method.getReturnType() == Disk.WritableFile.class
+                                ? injectFailures(nodeName, Disk.WritableFile.class, (Disk.WritableFile) result)
+                                : result;
                     } catch (InvocationTargetException error) {
                         throw error.getCause();
                     }
-                });
+                }));
     }
 }

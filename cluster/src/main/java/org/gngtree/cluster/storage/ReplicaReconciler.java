@@ -99,12 +99,12 @@ public final class ReplicaReconciler {
     private long measureUsableBytes(boolean hasMissingBlobs) {
         try {
             if (hasMissingBlobs) {
-                store.createTemporaryFile(0).close();
+                store.checkWritable();
             }
             return store.getUsableBytes();
         } catch (UncheckedIOException error) {
             if (report.usableDiskBytes() > 0) {
-                LOG.warn("The disk accepts no files: {}", String.valueOf(error.getCause()));
+                LOG.warn("The disk accepts no writes: {}", String.valueOf(error.getCause()));
             }
             return 0;
         }

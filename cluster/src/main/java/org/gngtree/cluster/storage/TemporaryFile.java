@@ -70,6 +70,13 @@ public final class TemporaryFile implements AutoCloseable {
         return new Blob(name, size, (int) checksum.getValue(), List.of(), 0);
     }
 
+    void syncContents() {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            file.syncContents();
+            return true;
+        });
+    }
+
     @Override
     public void close() {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
