@@ -22,6 +22,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
+| | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
 | | [transport](transport.md) | Framing and TLS |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |

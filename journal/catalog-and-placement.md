@@ -59,4 +59,4 @@ the first needs a deletion that overlaps a check or a commit of the same file.
 | An I/O error ended the reconciliation before its report | A worker with a failed disk sent its last healthy report forever | The report no longer depends on listing or deleting | `FailedDiskTest` |
 | A read-only disk has free space | The leader waited forever for the worker to fetch a damaged file again | While a file is missing, each pass creates an empty one, and reports no space if that fails | `FailedDiskTest` |
 
-A disk that hangs is still not detected. Timing out the report would also condemn a slow disk, and was not tried.
+The empty file missed a disk that fails only writes, and one that hangs; [disk-failures](disk-failures.md) replaced it.

@@ -28,6 +28,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.DiskProbe;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.ReplicaReconciler;
 import org.gngtree.cluster.verify.VersionVerifier;
@@ -39,6 +40,7 @@ public final class ClusterNode {
 
     private final NodeContext node;
     private final BlobStore store;
+    private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
     private final VersionLoader versionLoader;
     private final BuildServices buildServices;
@@ -57,7 +59,8 @@ public final class ClusterNode {
         ManifestCache manifests = new ManifestCache(node, store, transfer);
         ShardRoles shardRoles = new ShardRoles(node);
         ShardCache shards = new ShardCache(node, store, shardRoles);
-        reconciler = new ReplicaReconciler(node, store, transfer, manifests);
+        diskProbe = new DiskProbe(node.tasks(), store);
+        reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
@@ -88,6 +91,10 @@ public final class ClusterNode {
             while (!Tasks.tryAction("Listing files", store::recoverFiles)) {
                 node.tasks().sleep(MAINTENANCE_INTERVAL);
             }
+            // The log of a coordinator has its own watchdog.
+            if (coordinator == null) {
+                diskProbe.start();
+            }
             reconciler.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             node.scheduler().startThread(this::sendHeartbeats);
@@ -117,7 +124,10 @@ public final class ClusterNode {
     /** A coordinator keeps the shortest interval, because the leader's builds use the view of its own node. */
     private void sendHeartbeats() {
         while (true) {
-            Tasks.tryAction("Sending a heartbeat", this::sendHeartbeat);
+            // The leader then treats this worker as down: builds avoid it, and its replicas are recreated.
+            if (!diskProbe.isHung()) {
+                Tasks.tryAction("Sending a heartbeat", this::sendHeartbeat);
+            }
             node.tasks()
                     .sleep(coordinator == null ? node.catalogClient().getHeartbeatInterval() : Heartbeat.MIN_INTERVAL);
         }

@@ -180,14 +180,6 @@ public final class BlobStore {
         return new TemporaryFile(disk, scheduler, name, intactFiles);
     }
 
-    /** Throws unless a new file can be written and fsynced. */
-    void checkWritable() {
-        try (TemporaryFile file = createTemporaryFile(0)) {
-            file.appendBytes(ByteBuffer.allocate(1));
-            file.syncContents();
-        }
-    }
-
     /** Throws unless {@code expectedBytes} are usable. */
     public void checkSpace(long expectedBytes) {
         long usableBytes = getUsableBytes();

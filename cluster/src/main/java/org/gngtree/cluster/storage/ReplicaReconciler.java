@@ -18,8 +18,6 @@ import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Makes the files of this node match the catalog: it fetches the replicas that are placed here, deletes the files that
@@ -29,7 +27,6 @@ import org.slf4j.LoggerFactory;
  * deleted on the strength of an older one, and the leader can rely on reports when it drops another replica.
  */
 public final class ReplicaReconciler {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
 
     /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
@@ -42,16 +39,19 @@ public final class ReplicaReconciler {
     private final BlobStore store;
     private final BlobTransfer transfer;
     private final ManifestCache manifests;
+    private final DiskProbe diskProbe;
     private Map<String, Long> unreferencedNanoTimes = Map.of();
     private long reconciledChangeCount = -1;
     private volatile Heartbeat report;
     private volatile Assignment assignment = new Assignment(Map.of(), List.of());
 
-    public ReplicaReconciler(NodeContext node, BlobStore store, BlobTransfer transfer, ManifestCache manifests) {
+    public ReplicaReconciler(
+            NodeContext node, BlobStore store, BlobTransfer transfer, ManifestCache manifests, DiskProbe diskProbe) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.manifests = manifests;
+        this.diskProbe = diskProbe;
         this.report = new Heartbeat(node.getName(), 0, -1, Set.of(), Set.of());
     }
 
@@ -91,21 +91,14 @@ public final class ReplicaReconciler {
             manifests.evictManifests(catalog);
             node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
         }
-        long usableBytes = measureUsableBytes(!missingBlobs.isEmpty());
-        report = new Heartbeat(node.getName(), usableBytes, catalog.revision(), missingBlobs, unlistedBlobs);
+        report = new Heartbeat(node.getName(), measureUsableBytes(), catalog.revision(), missingBlobs, unlistedBlobs);
     }
 
     /** Returns 0 for a disk that has failed or is read-only, so that the leader places the missing files elsewhere. */
-    private long measureUsableBytes(boolean hasMissingBlobs) {
+    private long measureUsableBytes() {
         try {
-            if (hasMissingBlobs) {
-                store.checkWritable();
-            }
-            return store.getUsableBytes();
+            return diskProbe.isWritable() ? store.getUsableBytes() : 0;
         } catch (UncheckedIOException error) {
-            if (report.usableDiskBytes() > 0) {
-                LOG.warn("The disk accepts no writes: {}", String.valueOf(error.getCause()));
-            }
             return 0;
         }
     }

@@ -1,0 +1,67 @@
+package org.gngtree.cluster.storage;
+
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.runtime.Tasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and fsyncs a small file periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. */
+public final class DiskProbe {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final Tasks tasks;
+    private final BlobStore store;
+    private volatile boolean isWritable = true;
+    private volatile boolean isHung;
+
+    public DiskProbe(Tasks tasks, BlobStore store) {
+        this.tasks = tasks;
+        this.store = store;
+    }
+
+    public void start() {
+        tasks.repeatWhile("Probing the disk", () -> true, INTERVAL, this::probeDisk);
+    }
+
+    /** Returns whether the running probe has exceeded its timeout. */
+    public boolean isHung() {
+        return isHung;
+    }
+
+    /** Returns whether the last finished probe succeeded. */
+    boolean isWritable() {
+        return isWritable;
+    }
+
+    private void probeDisk() {
+        CompletableFuture<Boolean> result = tasks.forkTask(this::tryWriteFile);
+        if (!tasks.awaitDone(result, TIMEOUT)) {
+            isHung = true;
+            LOG.warn(
+                    "A write to the disk has not finished in {} s; heartbeats stop until it does", TIMEOUT.toSeconds());
+        }
+        try {
+            isWritable = Tasks.joinUnwrapped(result);
+        } finally {
+            isHung = false;
+        }
+    }
+
+    private boolean tryWriteFile() {
+        try (TemporaryFile file = store.createTemporaryFile(0)) {
+            file.appendBytes(ByteBuffer.allocate(1));
+            file.syncContents();
+            return true;
+        } catch (UncheckedIOException error) {
+            if (isWritable) {
+                LOG.warn("The disk accepts no writes: {}", String.valueOf(error.getCause()));
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.gngtree.api.BuildState;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** The disk of a running worker stops completing operations, without reporting an error. */
+class HungDiskTest {
+    /** An operation of 1 ms then takes about 17 minutes. */
+    private static final int SLOWDOWN = 1_000_000;
+
+    private final ScriptedCluster scripted = new ScriptedCluster();
+
+    @Test
+    void buildAvoidsTheWorker() {
+        scripted.runScenario(() -> {
+            hangDiskOfChunkHolder();
+            scripted.client.sleep(Duration.ofSeconds(45));
+
+            long buildId = scripted.builds.submitBuild(scripted.dataset);
+            scripted.client.sleep(Duration.ofMinutes(1));
+
+            assertThat(scripted.builds.getStatus(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        });
+    }
+
+    @Test
+    void replicaIsRecreatedAndTheWorkerRejoinsWhenItsDiskResponds() {
+        scripted.runScenario(() -> {
+            SimulatedNode holder = hangDiskOfChunkHolder();
+            scripted.client.sleep(Duration.ofMinutes(3));
+
+            assertThat(scripted.findFirstChunk().replicas()).hasSize(3).doesNotContain(holder.getName());
+
+            holder.getMachine().setDiskSlowdown(1);
+            scripted.client.sleep(Duration.ofHours(1));
+            scripted.convergence.awaitNodes();
+            scripted.convergence.awaitStorage();
+        });
+    }
+
+    private SimulatedNode hangDiskOfChunkHolder() {
+        scripted.importer.uploadFiles(1000, false);
+        scripted.convergence.awaitStorage();
+        SimulatedNode holder = scripted.listHolders(scripted.findFirstChunk()).getFirst();
+        holder.getMachine().setDiskSlowdown(SLOWDOWN);
+        return holder;
+    }
+}
