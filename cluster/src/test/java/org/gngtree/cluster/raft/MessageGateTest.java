@@ -83,6 +83,38 @@ class MessageGateTest {
         }
     }
 
+    /** A leader appends without passing the gate, so only the flush index shows that the write is pending. */
+    @Test
+    void heartbeatAcknowledgesNoUnflushedEntryOfDeposedLeader(@TempDir Path directory) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(directory, 3);
+                RatisMember member = startFollower(group)) {
+            assertThat(appendEntries(1, 0, 4)).succeedsWithin(TIMEOUT);
+            CompletableFuture<Long> write;
+            synchronized (member.getSynchronizer()) {
+                write = member.getDivision().getRaftLog().appendEntry(createEntry(1, 5));
+                assertThat(sendHeartbeat(2, TermIndex.valueOf(1, 5))).isNegative();
+            }
+            assertThat(write).succeedsWithin(TIMEOUT);
+            assertThat(sendHeartbeat(2, TermIndex.valueOf(1, 5))).isEqualTo(5);
+        }
+    }
+
+    /** The leader omits the previous entry while entries are in flight. Protobuf then reads its index as 0. */
+    @Test
+    void heartbeatWithoutPreviousEntryAcknowledgesNothing(@TempDir Path directory) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(directory, 3);
+                RatisMember member = startFollower(group)) {
+            assertThat(appendEntries(1, 0, 4)).succeedsWithin(TIMEOUT);
+
+            AppendEntriesReplyProto reply = member.getGate()
+                    .handleAppendRequest(createRequest(2).build())
+                    .join();
+
+            assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+            assertThat(reply.getMatchIndex()).isNegative();
+        }
+    }
+
     private RatisMember startFollower(LoopbackGroup group) throws IOException {
         options = group.createOptions(0);
         follower = group.startUnsupervisedMember(0);
@@ -119,13 +151,18 @@ class MessageGateTest {
             request.setPreviousLog(TermIndex.valueOf(1, firstIndex - 1).toProto());
         }
         for (int index = firstIndex; index <= lastIndex; index++) {
-            request.addEntries(LogEntryProto.newBuilder()
-                    .setTerm(term)
-                    .setIndex(index)
-                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
-                            .setClientId(ClientId.emptyClientId().toByteString())
-                            .setLogData(StateMachineAdapter.BARRIER.getContent())));
+            request.addEntries(createEntry(term, index));
         }
         return follower.getGate().handleAppendRequest(request.build());
+    }
+
+    private static LogEntryProto createEntry(int term, int index) {
+        return LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.emptyClientId().toByteString())
+                        .setLogData(StateMachineAdapter.BARRIER.getContent()))
+                .build();
     }
 }
