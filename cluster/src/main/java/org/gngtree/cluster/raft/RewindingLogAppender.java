@@ -27,6 +27,8 @@ final class RewindingLogAppender extends GrpcLogAppender {
     private final MessageGate gate;
     /** The duration of silence at which the connection is reset next. Used by the watchdog's thread only. */
     private long nextResetMillis = MIN_RESET_INTERVAL_MILLIS;
+    /** True from the watchdog's reset of the connection until this appender requests the new one. */
+    private volatile boolean reconnectPending;
 
     RewindingLogAppender(
             RaftServer.Division division, LeaderState leaderState, FollowerInfo follower, MessageGate gate) {
@@ -34,19 +36,33 @@ final class RewindingLogAppender extends GrpcLogAppender {
         this.gate = gate;
     }
 
-    /** The interval between resets doubles, so that a large message on a slow link is eventually delivered. */
+    /**
+     * The interval between resets doubles, so that a large message on a slow link is eventually delivered.
+     *
+     * <p>A reset makes a working appender request the new connection, even if the follower is down. But a reset that
+     * coincides with the start or the failure of a stream can leave Ratis with a dead stream on the old connection,
+     * which it keeps for the rest of the term. Only a new term replaces the appender.
+     */
     void resetConnectionIfSilent() {
         long silenceMillis = getFollower().getLastRpcResponseTime().elapsedTimeMs();
         if (silenceMillis < MIN_RESET_INTERVAL_MILLIS) {
             nextResetMillis = MIN_RESET_INTERVAL_MILLIS;
+            reconnectPending = false;
         } else if (silenceMillis >= nextResetMillis) {
             nextResetMillis = silenceMillis + Math.min(silenceMillis, MAX_RESET_INTERVAL_MILLIS);
+            if (reconnectPending) {
+                LOGGER.warn(
+                        "The stream to {} did not end when its connection was reset; stepping down", getFollowerId());
+                RatisMember.stepDown(getServer());
+            }
+            reconnectPending = true;
             GatedRpc.fromDivision(getServer()).resetConnection(getFollowerId());
         }
     }
 
     @Override
     public GrpcServicesImpl getServerRpc() {
+        reconnectPending = false;
         return GatedRpc.fromDivision(getServer()).getSender();
     }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -71,6 +72,18 @@ final class LoopbackGroup implements Closeable {
                     .isLessThan(TIMEOUT);
             sleepMillis(20);
         }
+    }
+
+    /** Returns the one of the unsupervised {@code candidates} that becomes a ready leader. */
+    static RatisMember awaitLeaderAmong(List<RatisMember> candidates) {
+        AtomicReference<RatisMember> leader = new AtomicReference<>();
+        waitUntil("a leader exists", () -> {
+            candidates.stream()
+                    .filter(member -> member.getLeaderTerm().isPresent())
+                    .forEach(leader::set);
+            return leader.get() != null;
+        });
+        return leader.get();
     }
 
     static void sleepMillis(long milliseconds) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,8 @@ class LostAcknowledgementTest {
                 RatisMember second = group.startUnsupervisedMember(1)) {
             resetConnectionsBeforeFlush(first, second, 0, () -> openGates(first, second));
 
-            assertThat(awaitLeader(first, second).awaitReadBarrier()).succeedsWithin(TIMEOUT);
+            assertThat(LoopbackGroup.awaitLeaderAmong(List.of(first, second)).awaitReadBarrier())
+                    .succeedsWithin(TIMEOUT);
         }
     }
 
@@ -33,7 +35,7 @@ class LostAcknowledgementTest {
                 RatisMember first = group.startUnsupervisedMember(0);
                 RatisMember second = group.startUnsupervisedMember(1)) {
             openGates(first, second);
-            RatisMember leader = awaitLeader(first, second);
+            RatisMember leader = LoopbackGroup.awaitLeaderAmong(List.of(first, second));
             long index = leader.getState().position().index() + 1;
 
             resetConnectionsBeforeFlush(first, second, index, leader::awaitReadBarrier);
@@ -73,13 +75,5 @@ class LostAcknowledgementTest {
     private static void openGates(RatisMember first, RatisMember second) {
         first.getGate().setOpen(true);
         second.getGate().setOpen(true);
-    }
-
-    private static RatisMember awaitLeader(RatisMember first, RatisMember second) {
-        LoopbackGroup.waitUntil(
-                "a leader exists",
-                () -> first.getLeaderTerm().isPresent()
-                        || second.getLeaderTerm().isPresent());
-        return first.getLeaderTerm().isPresent() ? first : second;
     }
 }
