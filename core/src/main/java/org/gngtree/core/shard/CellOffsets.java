@@ -47,9 +47,17 @@ final class CellOffsets {
         }
     }
 
-    /** Returns the result of {@link RowFormat#describeCell} for the first row of the group. */
-    long getFirstRowCell(int axis) {
-        return axis < vectorEnd ? RowFormat.describeCell(lowerEnds[axis], upperEnds[axis]) : cells[axis];
+    /** Stores the two halves of {@link RowFormat#describeCell} for the first row of the group. Returns the row's bit count. */
+    int describeFirstRow(int[] firstBits, int[] bitCounts) {
+        int rowBitCount = vectorEnd == 0
+                ? 0
+                : SimdCellOffsets.describeCells(lowerEnds, upperEnds, vectorEnd, firstBits, bitCounts);
+        for (int axis = vectorEnd; axis < dimension; axis++) {
+            firstBits[axis] = RowFormat.getFirstBits(cells[axis]);
+            bitCounts[axis] = RowFormat.getBitCount(cells[axis]);
+            rowBitCount += bitCounts[axis];
+        }
+        return rowBitCount;
     }
 
     /** Computes the pairs of row {@code groupRow} of the group, at {@code values[offset]}. Returns whether every offset fits. */

@@ -8,30 +8,38 @@ import org.gngtree.core.tree.Hyperbox;
 public final class RowDecoder {
     private final CellOffsets cells;
     private final long[] rowCodes;
+    private final int[] firstBits;
+    private final int[] bitCounts;
 
     public RowDecoder(int dimension) {
         cells = new CellOffsets(dimension, 1);
-        rowCodes = new long[dimension];
+        rowCodes = new long[2 * LeafCodes.getBytesPerRow(dimension)];
+        firstBits = new int[dimension];
+        bitCounts = new int[dimension];
     }
 
     /** Finds the cells of the next row. See {@link LeafCodes#getCode} for the parameters. */
     void locateCells(Hyperbox box, byte[] codes, int offset, int stride) {
-        for (int axis = 0; axis < rowCodes.length; axis++) {
-            rowCodes[axis] = LeafCodes.getCode(codes, offset, stride, axis);
+        for (int pair = 0; pair < rowCodes.length / 2; pair++) {
+            long codePair = Byte.toUnsignedLong(codes[offset + pair * stride]);
+            rowCodes[2 * pair] = codePair & LeafCodes.CODE_MASK;
+            rowCodes[2 * pair + 1] = codePair >>> LeafCodes.CODE_BITS;
         }
         cells.locateCells(box, rowCodes, 1);
     }
 
     /** Unpacks the row at {@code bytes[offset]} into {@code values}. Returns false if it needs more than {@code endBit} bits. */
     boolean unpackValues(byte[] bytes, int offset, int endBit, float[] values) {
-        int bit = 0;
-        for (int axis = 0; axis < values.length && bit <= endBit; axis++) {
-            long cell = cells.getFirstRowCell(axis);
-            long window = (long) Buffers.LONGS.get(bytes, offset + (bit >>> 3)) >>> (bit & (Byte.SIZE - 1));
-            values[axis] = Float.intBitsToFloat(
-                    RowFormat.getFirstBits(cell) + (int) (window & ((1L << RowFormat.getBitCount(cell)) - 1)));
-            bit += RowFormat.getBitCount(cell);
+        if (cells.describeFirstRow(firstBits, bitCounts) > endBit) {
+            return false;
         }
-        return bit <= endBit;
+        int bit = 0;
+        for (int axis = 0; axis < values.length; axis++) {
+            int bitCount = bitCounts[axis];
+            long window = (long) Buffers.LONGS.get(bytes, offset + (bit >>> 3)) >>> (bit & (Byte.SIZE - 1));
+            values[axis] = Float.intBitsToFloat(firstBits[axis] + (int) (window & ((1L << bitCount) - 1)));
+            bit += bitCount;
+        }
+        return true;
     }
 }

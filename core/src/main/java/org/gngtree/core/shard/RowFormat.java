@@ -40,7 +40,7 @@ final class RowFormat {
     }
 
     /** Like {@link #describeCell(float, float, int)}, for the cell between two ends. */
-    static long describeCell(float lowerEnd, float upperEnd) {
+    private static long describeCell(float lowerEnd, float upperEnd) {
         int firstBits = Float.floatToRawIntBits(lowerEnd);
         int lastBits = Float.floatToRawIntBits(upperEnd);
         int span = Math.abs(lastBits - firstBits) | ((firstBits ^ lastBits) >> (Integer.SIZE - 1));

@@ -57,6 +57,27 @@ final class SimdCellOffsets {
         }
     }
 
+    /** Returns the sum of the stored {@code bitCounts}. */
+    static int describeCells(float[] lowerEnds, float[] upperEnds, int axisCount, int[] firstBits, int[] bitCounts) {
+        IntVector sums = IntVector.zero(INTS);
+        for (int axis = 0; axis < axisCount; axis += FLOATS.length()) {
+            IntVector lowerBits = FloatVector.fromArray(FLOATS, lowerEnds, axis).reinterpretAsInts();
+            IntVector upperBits = FloatVector.fromArray(FLOATS, upperEnds, axis).reinterpretAsInts();
+            IntVector minBits = lowerBits.min(upperBits);
+            // As in computePairs. A shared method would box its vectors wherever it is not inlined.
+            IntVector zeroCounts = lowerBits
+                    .max(upperBits)
+                    .sub(minBits)
+                    .or(lowerBits.lanewise(VectorOperators.XOR, upperBits).and(Integer.MIN_VALUE))
+                    .lanewise(VectorOperators.LEADING_ZEROS_COUNT);
+            IntVector counts = IntVector.broadcast(INTS, Integer.SIZE).sub(zeroCounts);
+            minBits.intoArray(firstBits, axis);
+            counts.intoArray(bitCounts, axis);
+            sums = sums.add(counts);
+        }
+        return sums.reduceLanes(VectorOperators.ADD);
+    }
+
     static boolean computePairs(
             float[] values,
             int offset,

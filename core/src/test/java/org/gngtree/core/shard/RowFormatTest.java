@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.filter.LeafCodes;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.RecordReader;
+import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,31 @@ class RowFormatTest {
         rows.addRow(7, new float[] {-0f}, 0);
         rows.addRow(7 + idRange, new float[] {0f}, 0);
         assertRestored(rows);
+    }
+
+    /** The dimensions cover the scalar code, the SIMD kernel and both. Some cells hold both signs, and some have no width. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 21, 64})
+    void decoderRejectsRecordWithTooFewBitsForItsCells(int dimension) {
+        SplittableRandom random = new SplittableRandom(3);
+        RowDecoder decoder = new RowDecoder(dimension);
+        Hyperbox box = new Hyperbox(new float[dimension], new float[dimension]);
+        byte[] codes = new byte[LeafCodes.getBytesPerRow(dimension)];
+        byte[] record = new byte[dimension * Float.BYTES + Long.BYTES];
+        float[] values = new float[dimension];
+        for (int trial = 0; trial < 200; trial++) {
+            random.nextBytes(codes);
+            int bitCount = 0;
+            for (int axis = 0; axis < dimension; axis++) {
+                box.lower()[axis] = (float) random.nextGaussian();
+                box.upper()[axis] = box.lower()[axis] + random.nextInt(4);
+                bitCount += RowFormat.getBitCount(RowFormat.describeCell(
+                        box.lower()[axis], box.upper()[axis], LeafCodes.getCode(codes, 0, 1, axis)));
+            }
+            decoder.locateCells(box, codes, 0, 1);
+            assertThat(decoder.unpackValues(record, 0, bitCount, values)).isTrue();
+            assertThat(decoder.unpackValues(record, 0, bitCount - 1, values)).isFalse();
+        }
     }
 
     /** Returns the record size. */
