@@ -176,7 +176,7 @@ Removing one guard at a time fails the properties for this many of the 14 input 
 
 The last are 2^-34 or less, beside an assignment margin of at least 2^-15, so they rest on the analysis in the comments.
 
-## A slowdown after the kernels were split
+## An apparent slowdown after the kernels were split
 
 `21925fe` and `e9aa34e` alternated three times on an idle machine. Measured ms per single query on 2M `manifold` rows:
 
@@ -185,12 +185,56 @@ The last are 2^-34 or less, beside an assignment margin of at least 2^-15, so th
 | `21925fe` | 2.07, 2.06, 2.07 | 4.00, 3.83, 3.93 | 11.9, 10.8, 11.3 | 4.08, 3.19, 3.31 |
 | `e9aa34e` | 2.42, 2.19, 2.32 | 4.94, 4.85, 4.39 | 10.5, 13.2, 11.1 | 3.15, 3.32, 3.22 |
 
-**The two workloads that run first are 12% and 23% slower,** and the ranges do not overlap. The later workloads, `uniform`, the real
-rows and construction show no clear difference. The cause is not isolated. The candidates are later JIT compilation since the filter kernels became
-three classes (`fb31b13`), and shards that are 1% smaller ([small-leaves.md](small-leaves.md)).
+The two workloads that run first were 12% and 23% slower, and the ranges did not overlap. The suspects were JIT compilation, since the
+filter kernels became three classes (`fb31b13`), and smaller shards ([small-leaves.md](small-leaves.md)).
+
+**It did not reproduce, so the split stays.** The same commits alternated eight times on a machine that ran nothing else
+(`benchmarks/run-search --distribution manifold --probe-count 60 --workloads knn-10,knn-100`, on one core):
+
+| Commit | k = 10 | Median | k = 100 | Median |
+|---|---|--:|---|--:|
+| `21925fe` | 2.09, 1.84, 2.35, 2.23, 2.16, 1.89, 2.10, 2.09 | 2.10 | 3.98, 3.48, 4.66, 3.82, 4.10, 3.66, 4.22, 4.25 | 4.04 |
+| `e9aa34e` | 2.05, 1.97, 2.56, 1.97, 2.09, 1.99, 2.61, 2.05 | 2.05 | 3.98, 4.00, 3.76, 3.81, 4.07, 4.05, 4.16, 3.72 | 3.99 |
+
+One commit's runs differ by up to 34%, and of two equal versions, a given one loses all of three runs to all of the other's one time in 20
+(calculated). Three runs cannot show a difference of this size.
+
+| Suspect | Check | Result |
+|---|---|---|
+| Smaller shards | Both commits built the index | The nine shard files are identical. Only the manifest, which stores the target size, differs |
+| More work | Reads, pages, filtered and compared rows | Equal |
+| Boxed vectors | Bytes allocated per query | 263,000 to 267,000 for k = 10 and 530,000 to 536,000 for k = 100, in both |
+| Other compiled code | Both commits in one JVM with alternating passes, six JVMs, on a loaded host | New over old for k = 10: 0.94, 1.05, 0.96, 1.01, 1.38, 0.99. For k = 100: 1.00, 1.04, 0.98, 0.94, 0.98, 0.99 |
+
+The JVM with 1.38 was still compiling, and its next workload gave 0.98. One source of variation is the heap, which `run-search` does not
+touch in advance as a worker does: early phases had from 0 to 130 page faults per query, with either commit.
 
 An earlier comparison of `e9aa34e` with Faiss ran on a busy host, where Faiss' single queries took 56 to 135 ms instead of 31 to 38. It gave 15x to 18x on
 `manifold`, 2.5x to 4.5x on `uniform` and 3.3x to 4.5x on the real rows, and for construction 1.6x to 2.1x. The docs use the idle machine's lower ratios.
+
+## The 80,000 real descriptors
+
+A k = 10 query filters 51,000 rows, scans 555 blocks of full codes, bounds 1,150 cells, copies 160 pages and unpacks 205 rows. Its profile in
+batches is flat: 17% unpacking, 15% the kernel's copy from the page cache, 15% cell bounds, 10% full codes and 5% projected codes.
+JFR attributed much of that to the wrong inlined methods, so these shares are from `perf` with the JVM's symbol map.
+
+Each variant ran in one JVM with the unchanged code, in alternating passes, with a pre-touched heap on a loaded host. A figure is the median
+ratio of thread CPU time, after over before, and each pair is from two JVMs. The answers were equal in every pass.
+
+| Change | k = 10 | In batches | k = 100 | k = 1,000 in batches | Kept |
+|---|---|---|---|---|---|
+| A row's bit counts computed with SIMD, and its codes read in pairs | 0.98, 0.95 | 0.95, 0.95 | 0.97, 0.93 | 0.88, 0.90 | yes |
+| One read buffer per thread: 110 instead of 278 KB allocated per k = 10 query | 0.93, 0.93 | 0.99, 0.99 | 0.97, 0.98 | 1.00, 0.98 | yes |
+| A cell's codes gathered in a register instead of an array | 1.02, 1.00 | 0.99, 0.99 | 1.01, 1.01 | 0.96, 0.98 | no |
+| A leaf's remaining blocks filtered again when the limit falls by a fifth | 1.00, 0.98 | 0.99, 0.95 | 1.01, 0.98 | 1.07, 0.99 | no |
+| All four | 0.83, 0.88 | 0.91, 0.92 | 0.90, 0.86 | 0.86, 0.85 | |
+
+In shorter runs before these, the four gave 0.96 to 0.98, 0.98, 0.88 and 0.99 to 1.03 for k = 10. I had expected a store-forwarding stall in the
+cell bound, and a gain from filtering again, since 610 of the 1,150 cells are in the first leaf, which has no limit. Neither gave a repeatable gain.
+The two kept changes together gave 0.89, 0.93 and 0.94 for k = 10 with vectors of 512, 256 and 128 bits, and 0.88 to 0.89 for k = 100.
+
+**Q2 stays missed.** Five times Faiss' speed is 0.15 to 0.22 ms, and the reads and the unpacking alone take about that long (calculated). On `uniform`,
+68% of a single query's JFR samples are in the scan of 64 MB of codes, so nothing was tried there.
 
 ## Untried
 
