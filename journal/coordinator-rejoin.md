@@ -51,6 +51,11 @@ Let C be the starting member, and let at most one disk be stale.
   the floor holds the entry, and C votes for no other log, its own included.
 - **Acknowledgements.** C acknowledges only entries that it has fsynced, with all their predecessors, so it counts toward
   a commit quorum only for what it has. It has the poll's term, so it refuses every leader that was deposed before.
+- **Acknowledgements in heartbeat replies** cover the heartbeat's previous entry, and only if Ratis has found that entry,
+  term included, in the log or the snapshot. The entry must be at or below the flush index, and no write may be pending,
+  because the flush index still covers replaced entries while a truncation is queued. The gate's lock keeps other appends
+  and snapshot installations, with their fsyncs, out of this check. Such a reply states no more than the reply to a
+  retransmission. A success only raises the leader's match index and next index, so the order of replies does not matter.
 - **Forgotten promises to a polled member.** A candidate that holds C's forgotten vote reports that term, in which C does
   not vote again. A leader that holds a forgotten acknowledgement reports a log with that entry, so the floor covers it.
 - **Forgotten promises to a member B that did not reply.** B could complete an election or a commit after the poll, with
@@ -81,6 +86,9 @@ exits first. Each member gets different epochs, so recoveries on two members res
 | The leader never resends entries below a follower's match index | `RewindingLogAppender` resets it | test |
 | Candidates ignore voters with an empty log, so one full and two empty disks elect nobody | The gate hides the voter's position | test |
 | A silent connection is used forever | Reset after 3.5 s of silence, after unanswered votes, and when a poll finds the peer again | test |
+| An entry whose acknowledgement was lost is not sent again, and a heartbeat reply acknowledges nothing | The gate adds the match index to heartbeat replies | test, processes |
+| A reset that coincides with the failure or the start of a stream leaves the dead stream in use for the whole term | `RewindingLogAppender` steps down if it has not requested a connection between two resets | test, stress run |
+| A new follower's last response is backdated by 2 s, so the first reset can come 1.5 s into a term | None; it can cost an election | logs |
 | Conflicts are resolved one entry per request, with the error delay after each | `LogReconciler` resumes at the commit index | logs, source |
 | A snapshot installation keeps conflicting entries if the log extends beyond the snapshot | `LogReconciler` truncates first | source |
 | A retransmitted entry is acknowledged before its flush; request composition acknowledges entries that it skipped | The gate checks the flush index; composition is off | source |
@@ -108,6 +116,113 @@ The scenario tests passed at once. Longer runs of the seeded fault test (six run
 After these changes the same six runs pass (`PartitionTest`, `-Dgngtree.test.seed=10`, `20` and `30`,
 `-Dgngtree.test.rounds=50`, groups of 3 and 5). Planted bugs fail the tests: `PollResult.isSufficient` always true, an
 empty vote floor, and TLS without client authentication.
+
+## A new cluster without a leader
+
+CI once reported "no leader" 180 s after the first start of three coordinators. No node log survived, so **the cause of
+that failure is not proven**. Two conditions produce the same message: a lost acknowledgement, which is fixed, and slow
+fsyncs on all coordinators, which remain a limit. The search also found a way to cut off one follower. All figures are
+measured on loopback, on a shared 32-core machine.
+
+### Lost acknowledgement
+
+| Attempt on `6ccf552` | Runs without a leader |
+|---|---|
+| First starts without a fault, 16 at a time, at a load average of 300 | 0 of 64 |
+| The first fsync of the log delayed by 1.0-4.0 s | 0 of 9 |
+| Both followers paused for 1.2-3.0 s at the election | 0 of 12 |
+| All three paused for 1.7 s within 150 ms of the election | 1 of 24 |
+
+The delayed fsync was a wrong guess: heartbeat replies bypass a blocked flush, so the connection never looks silent. A
+comment in `RatisSettings` had claimed the opposite. The paused followers had not yet received the entry, so Ratis sent
+it again.
+
+In the run that hung, the backdated response time made the watchdog reset both connections 1.5 s into the term. Both
+followers had the leader's first entry, but the reset dropped their acknowledgements. Ratis keeps the next index after
+such an error. A leader accepts no command before its first entry commits, so no later entry repeats the
+acknowledgement, and its heartbeats prevent another election.
+
+| Option | Result |
+|---|---|
+| A timeout after which an unready leader steps down | Not built. It could livelock a long catch-up. |
+| The leader sends unacknowledged entries again | Not built |
+| **Heartbeat replies acknowledge the previous entry** | Chosen. Both cases of `LostAcknowledgementTest` timed out after 90 s before, and pass in 3.5 s. |
+
+| Old and new binary, alternately | `6ccf552` | With the correction |
+|---|---|---|
+| All paused for 1.7 s within 150 ms of the election | 1 of 120 without a leader | 0 of 120 |
+| All paused for 1.6 s once both followers have logged the new leader | 5 of 30 | 0 of 30, with the next correction too |
+
+The first row is too rare to compare, hence the second. `MessageGateTest` fails if any one condition of the new
+acknowledgement is removed. Two conditions needed their own cases. Only a deposed leader has unflushed entries that did
+not pass the gate, and a heartbeat without a previous entry would acknowledge index 0.
+
+### Dead stream
+
+`GrpcLogAppender.resetClient` requests the connection before it discards a failed stream. If another reset closes the
+proxy at that moment, the request throws and the stream stays. Later resets close connections that this stream does not
+use. The other follower keeps the leader's majority, so the state lasts for the whole term.
+
+A stress run reset one connection in bursts, up to 1.5 ms apart, and waited 20 s for the follower after each burst.
+
+| Resets per burst | Follower cut off, before | After |
+|---|---|---|
+| 2 | 0 of 876 bursts | Not run |
+| 8-10 | 8 of 3,413 | Not run |
+| 20-22 | 4 of 969 | 0 of 3,028; the new check ended 24 terms |
+
+Of four further cases with Ratis' log enabled, three showed that exception. In the fourth, the appender kept sending.
+That fits another path in the source: gRPC fails a call on a just closed channel synchronously, before Ratis has stored
+the stream. The first runs seemed to refute the exception, but only because Ratis' warnings were off.
+
+The appender's lock and stream are private, so a subclass can neither exclude the race nor discard the stream, and Ratis'
+own restart of an appender breaks the commit rule. The leader therefore steps down if its appender has not requested a
+connection between two resets for silence, after about 7 s. A follower that is merely down does not trigger this.
+`DeadStreamTest` checks both. No run with real processes hit this race.
+
+A reset of a connection that is still being opened can also make the appender throw, and the leader then steps down. That
+happened in 4 of the 240 runs with a pause of 1.7 s. It costs one election and was left as it is.
+
+### Slow fsyncs
+
+Three fsyncs run in sequence within the candidate's timeout of 1-2 s: its directory, then the voter's term file and
+directory. Competing candidates queue behind the voter's lock, and Ratis never lengthens the timeout. Each fsync of the
+log, the term file and their directory was delayed on **all** coordinators, in one first start per delay:
+
+| Delay | 100 ms | 200 ms | 300 ms | 500 ms | 1,000 ms |
+|---|---|---|---|---|---|
+| From the second running member to a ready leader | 6 s | 12 s | 24 s | 34 s | None 150 s after the start |
+
+The five clusters shared three cores. In an earlier series, whose JVMs all started at once, 500 ms gave no leader within
+75 s. This limit is not corrected. Longer timeouts would slow every failover. Skipping the pre-vote's fsync when nothing
+has changed, and overlapping the candidate's fsync with its request, would raise the limit but not remove it; neither was
+built.
+
+### Slow first elections
+
+With one core per coordinator, 14 starts of all three took 5.7-10.4 s from "joins the Raft group" to a ready leader:
+
+| Step | Duration |
+|---|---|
+| Until Ratis runs on two members | 2.8-3.9 s |
+| Until a leader is elected | 2.0-5.1 s |
+| Until its first entry is applied | 0.8-2.2 s |
+
+No elected leader was deposed. In the three logs that were read, the first vote requests of a cold JVM exceeded the first
+timeout of 0.3-1 s or were cancelled by a connection reset, and one vote was split. An election of 12 s, seen once
+earlier, did not recur in the failovers below.
+
+### Fuzzing with real processes
+
+| Faults | Binary | Result |
+|---|---|---|
+| 1-5 pauses of random coordinators, 0.2-3.5 s each, during the first start | Both corrections | 60 of 60 starts ready |
+| Leader killed or paused, restarts of one or all, empty disks, and pauses during the elections | First correction | 419 of 419 rounds recovered |
+| The same | Both corrections | 474 of 474; the new check never triggered |
+
+After each round, a write had to succeed and all running members had to vote and to have the same last entry. In the 475
+rounds with only two running members, a leader was ready at most 6.5 s after the last pause. The package's 50 tests
+passed in 12 of 12 runs at load averages of 112-137.
 
 ## Measurements
 
