@@ -233,6 +233,24 @@ In shorter runs before these, the four gave 0.96 to 0.98, 0.98, 0.88 and 0.99 to
 cell bound, and a gain from filtering again, since 610 of the 1,150 cells are in the first leaf, which has no limit. Neither gave a repeatable gain.
 The two kept changes together gave 0.89, 0.93 and 0.94 for k = 10 with vectors of 512, 256 and 128 bits, and 0.88 to 0.89 for k = 100.
 
+`02361f2` and `b2ba498`, without and with the two changes, then alternated six times under `benchmarks/run-search` on a machine that ran
+nothing else. Three answers per workload and run equalled a full scan. Median and range, in ms per query:
+
+| Workload | Before | After |
+|---|---|---|
+| Real, k = 10 | 0.57 (0.49-0.74) | 0.49 (0.44-0.51) |
+| In batches | 0.56 (0.47-0.67) | 0.47 (0.45-0.52) |
+| Real, k = 100 | 1.31 (1.14-1.34) | 1.07 (1.02-1.11) |
+| In batches | 1.21 (1.12-1.35) | 1.14 (1.09-1.22) |
+| Real, k = 1,000 | 4.39 (3.97-5.17) | 3.83 (3.56-4.14) |
+| In batches | 4.23 (4.18-5.10) | 4.04 (3.58-4.31) |
+| `manifold`, k = 10 | 2.05 (1.95-2.33) | 2.20 (1.96-2.59) |
+| `manifold`, k = 100 | 3.87 (3.71-4.85) | 3.78 (3.45-4.05) |
+| `uniform`, k = 10 | 13.13 (11.89-14.00) | 12.41 (11.81-13.41) |
+
+The ranges are disjoint only for single k = 100 queries on the real rows. `manifold` and `uniform` show no difference beyond the noise. The
+4.85 ms of the first `manifold` run is as slow as the apparent slowdown above, and the same commit then gave 3.71.
+
 **Q2 stays missed.** Five times Faiss' speed is 0.15 to 0.22 ms, and the reads and the unpacking alone take about that long (calculated). On `uniform`,
 68% of a single query's JFR samples are in the scan of 64 MB of codes, so nothing was tried there.
 
