@@ -1,13 +1,17 @@
 package org.gngtree.client;
 
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -15,19 +19,27 @@ import org.gngtree.api.ImportSession;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads the chunks of an open import, four to sixteen at a time, each through another endpoint if there are several.
- * Closing it cancels the uploads and leaves the import open. Not thread-safe.
+ * Uploads the chunks of an open import, 4 to 64 at a time. A chunk goes to the worker that stores it if that is one of
+ * the client's endpoints, and otherwise through any endpoint, which forwards it. See journal/input-formats.md.
+ *
+ * <p>Closing it cancels the uploads and leaves the import open. Not thread-safe.
  */
 public final class ChunkUploader implements AutoCloseable {
-    private static final int MIN_UPLOAD_COUNT = 4;
-    private static final int MAX_UPLOAD_COUNT = 16;
+    private static final int MIN_FULL_CHUNK_COUNT = 4;
+    private static final int MAX_FULL_CHUNK_COUNT = 16;
+    private static final int MAX_UPLOADS_PER_FULL_CHUNK = 4;
 
     private final long importId;
+    private final List<String> chunkEndpoints;
+
+    /** One view per endpoint. After a failure it stays with another endpoint, so a paused worker costs one timeout. */
+    private final Map<String, GngTreeClient> endpointClients = new HashMap<>();
+
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final BlockingQueue<Slot> idleSlots = new ArrayBlockingQueue<>(MAX_UPLOAD_COUNT);
+    private final BlockingQueue<Slot> idleSlots = new LinkedBlockingQueue<>();
     private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
 
-    /** The endpoint and the buffer of one upload. A new buffer per chunk would make the heap grow to its limit. */
+    /** The default endpoint and the buffer of one upload. A new buffer per chunk would make the heap grow to its limit. */
     private static final class Slot {
         private final GngTreeClient client;
         private byte[] buffer = new byte[0];
@@ -50,16 +62,42 @@ public final class ChunkUploader implements AutoCloseable {
         }
     }
 
+    /** Creates an uploader for chunks of any size, which sends them through the endpoints in turn. */
     public ChunkUploader(GngTreeClient client, long importId) {
+        this(client, importId, ImportSession.MAX_CHUNK_BYTES, List.of());
+    }
+
+    /** Creates an uploader for {@code session}. {@code maxRowBytes} limits the size of a row's values and label. */
+    public ChunkUploader(GngTreeClient client, ImportSession session, int maxRowBytes) {
+        this(client, session.id(), (long) session.maxChunkRowCount() * maxRowBytes, session.chunkEndpoints());
+    }
+
+    private ChunkUploader(GngTreeClient client, long importId, long maxChunkBytes, List<String> chunkEndpoints) {
         this.importId = importId;
-        // An endpoint sends each chunk on to its replicas, so the rate grows with the endpoints. Chunks take at most a
-        // quarter of the heap.
-        long affordableCount = Runtime.getRuntime().maxMemory() / 4 / ImportSession.MAX_CHUNK_BYTES;
-        int uploadCount =
-                Math.clamp(Math.min(client.getEndpointCount(), affordableCount), MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
+        this.chunkEndpoints =
+                chunkEndpoints.stream().map(ChunkUploader::normalizeEndpoint).toList();
+        List<URI> endpoints = client.getEndpoints();
+        for (int index = 0; index < endpoints.size(); index++) {
+            endpointClients.put(normalizeEndpoint(endpoints.get(index).toString()), client.createView(index));
+        }
+        int uploadCount = computeUploadCount(
+                endpoints.size(), maxChunkBytes, Runtime.getRuntime().maxMemory());
         for (int index = 0; index < uploadCount; index++) {
             idleSlots.add(new Slot(client.createView(index)));
         }
+    }
+
+    /**
+     * Returns the number of concurrent uploads. An upload spends most of its time waiting for the replicas, so the rate
+     * grows with this number. The chunks take 32 MiB per endpoint, which every node admits, and a quarter of the heap at
+     * most, but 128 to 512 MiB in any case.
+     */
+    static int computeUploadCount(int endpointCount, long maxChunkBytes, long heapBytes) {
+        long affordableCount = heapBytes / 4 / ImportSession.MAX_CHUNK_BYTES;
+        int fullChunkCount =
+                Math.clamp(Math.min(endpointCount, affordableCount), MIN_FULL_CHUNK_COUNT, MAX_FULL_CHUNK_COUNT);
+        return fullChunkCount
+                * Math.clamp(ImportSession.MAX_CHUNK_BYTES / maxChunkBytes, 1, MAX_UPLOADS_PER_FULL_CHUNK);
     }
 
     /**
@@ -71,12 +109,13 @@ public final class ChunkUploader implements AutoCloseable {
     public void startUpload(int chunkIndex, @Nullable String fileName, FloatBuffer values, List<String> labels) {
         Slot slot = takeSlot();
         int byteCount = slot.encodeValues(values);
+        GngTreeClient client = selectClient(chunkIndex, slot);
         executor.execute(() -> {
             try {
                 if (!labels.isEmpty()) {
-                    slot.client.uploadLabels(importId, chunkIndex, labels);
+                    client.uploadLabels(importId, chunkIndex, labels);
                 }
-                slot.client.uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
+                client.uploadChunk(importId, chunkIndex, fileName, slot.buffer, byteCount);
             } catch (RuntimeException exception) {
                 recordFailure(exception);
             } catch (Error error) {
@@ -111,6 +150,18 @@ public final class ChunkUploader implements AutoCloseable {
         if (failure != null) {
             throw failure;
         }
+    }
+
+    private GngTreeClient selectClient(int chunkIndex, Slot slot) {
+        if (chunkEndpoints.isEmpty()) {
+            return slot.client;
+        }
+        String endpoint = chunkEndpoints.get(Math.floorMod(chunkIndex, chunkEndpoints.size()));
+        return endpointClients.getOrDefault(endpoint, slot.client);
+    }
+
+    private static String normalizeEndpoint(String endpoint) {
+        return endpoint.toLowerCase(Locale.ROOT);
     }
 
     private Slot takeSlot() {

@@ -13,7 +13,7 @@ import org.gngtree.api.ImportSession;
  * Streams rows into a dataset: all of them at {@link #commitRows}, or none. Closing an uncommitted import aborts it.
  * Not thread-safe.
  *
- * <p>Four to sixteen chunks of at most 32 MiB are uploaded at a time, each through another endpoint if there are several.
+ * <p>Up to 512 MiB of chunks are uploaded at a time: see {@link ChunkUploader}.
  *
  * {@snippet :
  * try (DatasetImport rows = DatasetImport.begin(client, "prints", new ImportRequest(64, rowCount))) {
@@ -36,7 +36,7 @@ public final class DatasetImport implements AutoCloseable {
         this.client = client;
         this.session = session;
         this.dimension = dimension;
-        uploader = new ChunkUploader(client, session.id());
+        uploader = new ChunkUploader(client, session, dimension * Float.BYTES);
         chunk = FloatBuffer.allocate(session.maxChunkRowCount() * dimension);
     }
 

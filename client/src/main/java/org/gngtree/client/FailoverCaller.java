@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,8 +42,8 @@ final class FailoverCaller {
         this.clusterReached = clusterReached;
     }
 
-    int getEndpointCount() {
-        return options.endpoints().size();
+    List<URI> getEndpoints() {
+        return options.endpoints();
     }
 
     FailoverCaller withFirstEndpoint(int endpointIndex) {

@@ -1,5 +1,6 @@
 package org.gngtree.client;
 
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -77,8 +78,8 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
         return new GngTreeClient(sender, caller.withFirstEndpoint(endpointIndex));
     }
 
-    int getEndpointCount() {
-        return caller.getEndpointCount();
+    List<URI> getEndpoints() {
+        return caller.getEndpoints();
     }
 
     @Override

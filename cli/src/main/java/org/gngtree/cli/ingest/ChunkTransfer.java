@@ -54,14 +54,15 @@ final class ChunkTransfer {
     }
 
     /** Reads the files in this process. */
-    void uploadChunks() throws IOException {
+    void uploadChunks(boolean labelled) throws IOException {
         Set<Integer> storedIndexes = Set.copyOf(session.storedChunkIndexes());
         int dimension = files.getFirst().dimension();
         long maxFileRowCount =
                 files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
         float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
+        int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkLabels.MAX_LABEL_BYTES : 0);
         long startNanos = System.nanoTime();
-        try (ChunkUploader uploader = new ChunkUploader(client, session.id());
+        try (ChunkUploader uploader = new ChunkUploader(client, session, maxRowBytes);
                 ProgressBar progressBar = console.startProgressBar("import")) {
             for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
                 FileChunks chunks = plan.get(fileIndex);

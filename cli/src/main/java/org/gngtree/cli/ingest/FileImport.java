@@ -162,7 +162,7 @@ public final class FileImport {
             if (settings.readsOnWorkers()) {
                 transfer.loadOnWorkers(settings.readOptions(), settings.s3Access(), readSession);
             } else {
-                transfer.uploadChunks();
+                transfer.uploadChunks(settings.readOptions().labelColumn() != null);
             }
         } catch (InvalidVectorFileException | ApiException failure) {
             if (!(failure instanceof ApiException refusal) || refusal.getCode() == ErrorCode.INVALID_REQUEST) {

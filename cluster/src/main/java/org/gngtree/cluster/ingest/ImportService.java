@@ -13,6 +13,7 @@ import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
@@ -47,7 +48,8 @@ public final class ImportService {
                 opened.maxChunkRowCount(),
                 opened.state() == Import.State.OPEN,
                 opened.state() == Import.State.COMMITTED,
-                List.copyOf(opened.chunks().keySet()));
+                List.copyOf(opened.chunks().keySet()),
+                listChunkEndpoints(opened.id()));
     }
 
     /** Commits an import and returns its dataset. */
@@ -67,6 +69,15 @@ public final class ImportService {
         long importId = catalogClient.submitCommand(new ImportCommands.BeginImport(
                 key, parameters, dataset, request.dimension(), chooseChunkRowCount(request), validateFiles(request)));
         return catalogClient.getCatalog().requireImport(importId);
+    }
+
+    private List<String> listChunkEndpoints(long importId) {
+        Map<String, Member> members = catalogClient.getCatalog().members();
+        return UploadService.listChunkWorkers(node, importId, 0).stream()
+                .map(members::get)
+                .filter(Objects::nonNull)
+                .map(member -> member.descriptor().endpoint())
+                .toList();
     }
 
     /** Returns a chunk size that gives every worker the same number of chunks. */

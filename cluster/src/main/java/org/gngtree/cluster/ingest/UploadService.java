@@ -74,12 +74,20 @@ public final class UploadService {
         storeOnWorker(importId, chunkIndex, worker -> node.peers().callNode(worker, LabelStore.UPLOAD, request));
     }
 
-    private void storeOnWorker(long importId, int chunkIndex, Function<String, StoredChunk> upload) {
+    /** Returns the available workers, starting with the one that stores chunk {@code chunkIndex}, then the next chunk. */
+    static List<String> listChunkWorkers(NodeContext node, long importId, int chunkIndex) {
         List<String> workers = new ArrayList<>(node.peers().listAvailableWorkers());
+        if (!workers.isEmpty()) {
+            Collections.rotate(workers, -(int) ((importId + chunkIndex) % workers.size()));
+        }
+        return workers;
+    }
+
+    private void storeOnWorker(long importId, int chunkIndex, Function<String, StoredChunk> upload) {
+        List<String> workers = listChunkWorkers(node, importId, chunkIndex);
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
-        Collections.rotate(workers, -(int) ((importId + chunkIndex) % workers.size()));
         Scatter<Integer, StoredChunk> scatter = new Scatter<>(
                 node.scheduler(),
                 UPLOAD_HEDGE,
