@@ -122,6 +122,18 @@ def test_does_not_retry_if_no_endpoint_ever_accepted_a_connection(refusing_endpo
         gngtree.Client(refusing_endpoint, retry_timeout=float("inf")).list_datasets()
 
 
+@pytest.mark.parametrize(("endpoint_count", "omitted_parts"), [(2, []), (5, []), (300, ["and 295 more"])])
+def test_names_the_first_five_unreachable_endpoints(refusing_endpoint, endpoint_count, omitted_parts):
+    endpoints = [f"{refusing_endpoint}/{index}" for index in range(endpoint_count)]
+
+    with pytest.raises(gngtree.UnavailableError) as error:
+        gngtree.Client(endpoints).list_datasets()
+
+    summary, details = str(error.value).split(": ", 1)
+    assert summary == f"tried {endpoint_count} of {endpoint_count} endpoints without a reply"
+    assert [part.split(": cannot connect")[0] for part in details.split("; ")] == endpoints[:5] + omitted_parts
+
+
 def test_fails_over_from_a_paused_node_without_the_request_timeout(cluster, dataset, rows):
     handle = cluster.create_client(cluster.endpoints[1:], request_timeout=86_400).get_dataset(dataset.name)
     expected = handle.search(rows[:5], 3)

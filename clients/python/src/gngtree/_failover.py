@@ -16,6 +16,8 @@ _MAX_BACKOFF_DOUBLINGS = 5
 # The failover timeout doubles each round, up to this often, so that a request completes when all nodes are slow.
 _MAX_TIMEOUT_DOUBLINGS = 3
 
+_MAX_REPORTED_ENDPOINT_COUNT = 5
+
 
 class FailoverCaller:
     """Sends requests to one endpoint until it fails, and then to the next. Thread-safe.
@@ -39,6 +41,7 @@ class FailoverCaller:
         endpoint_count = len(self._endpoints)
         first_index = self._current_index + endpoint_offset
         reported_error: UnavailableError | None = None
+        failure_messages: dict[int, str] = {}
         deadline = 0.0
         round_index = 0
         backoff_count = 0
@@ -49,6 +52,7 @@ class FailoverCaller:
                 try:
                     reply = self._sender.send_request(self._endpoints[index], request, failover_timeout)
                 except UnavailableError as error:
+                    failure_messages[index] = error.detail
                     if not isinstance(error, ConnectionFailedError):
                         self._cluster_reached = True
                     if self._current_index == index:
@@ -60,7 +64,11 @@ class FailoverCaller:
                         reported_error = error
                     all_refused = step == endpoint_count - 1 and not self._cluster_reached
                     if all_refused or time.monotonic() >= deadline:
-                        raise reported_error from reported_error.__cause__
+                        cause = reported_error.__cause__
+                        if isinstance(reported_error, NoReplyError) and len(failure_messages) > 1:
+                            summary = _summarize_failures(list(failure_messages.values()), endpoint_count)
+                            raise NoReplyError("unavailable", summary) from cause
+                        raise reported_error from cause
                     # Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
                     if step == endpoint_count - 1 or error.code == "overloaded":
                         backoff_seconds = _INITIAL_BACKOFF_SECONDS * 2 ** min(backoff_count, _MAX_BACKOFF_DOUBLINGS)
@@ -70,6 +78,14 @@ class FailoverCaller:
                     self._cluster_reached = True
                     return reply
             round_index += 1
+
+
+def _summarize_failures(messages: list[str], endpoint_count: int) -> str:
+    """`messages` has the last failure of each endpoint that was tried."""
+    parts = messages[:_MAX_REPORTED_ENDPOINT_COUNT]
+    if len(messages) > len(parts):
+        parts.append(f"and {len(messages) - len(parts)} more")
+    return f"tried {len(messages)} of {endpoint_count} endpoints without a reply: {'; '.join(parts)}"
 
 
 def _parse_endpoint(text: str) -> str:

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 
@@ -23,6 +27,8 @@ final class FailoverCaller {
 
     /** The failover timeout doubles each round, up to this often, so that a call completes when all nodes are slow. */
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    private static final int MAX_REPORTED_ENDPOINT_COUNT = 5;
 
     private final ClientOptions options;
     private final HttpSender sender;
@@ -69,6 +75,7 @@ final class FailoverCaller {
         int endpointIndex = currentEndpointIndex.get();
         long deadlineNanos = 0;
         ApiException reportedFailure = null;
+        Map<Integer, String> failureMessages = new LinkedHashMap<>();
         int backoffCount = 0;
         for (int attemptCount = 1; ; attemptCount++) {
             int round = (attemptCount - 1) / endpointCount;
@@ -81,6 +88,7 @@ final class FailoverCaller {
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
                 }
+                failureMessages.put(endpointIndex, failure.getMessage());
                 overloaded = failure.getCode() == ErrorCode.OVERLOADED;
                 if (reportedFailure == null) {
                     deadlineNanos = System.nanoTime() + options.retryTimeout().toNanos();
@@ -95,7 +103,13 @@ final class FailoverCaller {
             endpointIndex = nextIndex;
             boolean roundComplete = attemptCount % endpointCount == 0;
             if (System.nanoTime() - deadlineNanos >= 0 || (roundComplete && !clusterReached.get())) {
-                throw reportedFailure;
+                boolean nodeReplied = reportedFailure.getCause() == null;
+                throw nodeReplied || failureMessages.size() == 1
+                        ? reportedFailure
+                        : new ApiException(
+                                ErrorCode.UNAVAILABLE,
+                                summarizeFailures(failureMessages.values()),
+                                reportedFailure.getCause());
             }
             // Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
             if (roundComplete || overloaded) {
@@ -103,6 +117,14 @@ final class FailoverCaller {
                 Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
             }
         }
+    }
+
+    /** {@code messages} has the last failure of each endpoint that was tried. */
+    private String summarizeFailures(Collection<String> messages) {
+        int omittedCount = messages.size() - MAX_REPORTED_ENDPOINT_COUNT;
+        return "tried " + messages.size() + " of " + options.endpoints().size() + " endpoints without a reply: "
+                + messages.stream().limit(MAX_REPORTED_ENDPOINT_COUNT).collect(Collectors.joining("; "))
+                + (omittedCount > 0 ? "; and " + omittedCount + " more" : "");
     }
 
     private HttpResponse<byte[]> attemptCall(URI endpoint, ApiCall call, int round) throws InterruptedException {

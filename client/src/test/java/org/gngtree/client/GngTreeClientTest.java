@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
@@ -182,6 +183,37 @@ class GngTreeClientTest {
 
         assertThat(catchFailure(cluster.createClient(options -> options.withRetryTimeout(Duration.ofHours(1)))))
                 .hasMessage(node.getEndpoint() + ": cannot connect");
+    }
+
+    @Test
+    void namesEachEndpointWithItsOwnFailure() throws IOException {
+        FakeNode paused = cluster.addNode(_ -> SUCCESS);
+        FakeNode stopped = cluster.addNode(_ -> SUCCESS);
+        paused.pauseReplies();
+        stopped.close();
+        GngTreeClient client = cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(1)));
+
+        assertThat(catchFailure(client))
+                .hasMessageStartingWith(
+                        "tried 2 of 2 endpoints without a reply: " + paused.getEndpoint() + ": no reply within ")
+                .hasMessageEndingWith(" ms; " + stopped.getEndpoint() + ": cannot connect")
+                .hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void namesOnlyTheFirstFiveOfManyUnreachableEndpoints() throws IOException {
+        FakeNode stopped = cluster.addNode(_ -> SUCCESS);
+        stopped.close();
+        List<String> endpoints = IntStream.range(0, 300)
+                .mapToObj(index -> stopped.getEndpoint() + "/" + index)
+                .toList();
+
+        try (GngTreeClient client = new GngTreeClient(ClientOptions.create(endpoints))) {
+            assertThat(catchFailure(client))
+                    .hasMessage("tried 300 of 300 endpoints without a reply: "
+                            + String.join(": cannot connect; ", endpoints.subList(0, 5))
+                            + ": cannot connect; and 295 more");
+        }
     }
 
     @Test
