@@ -109,3 +109,64 @@ system time.
 | Transparent huge pages | A sixth of the page faults for the same bytes touched, and no clear change in system time. The option exists only on Linux |
 | Direct I/O for the input | Not tried. It would save the first touch of the page cache for a file that is not cached, and read a cached one from disk |
 | Writes larger than one TLS record | Not tried; it needs another HTTP client |
+
+## Where an upload waits
+
+After the changes above, 5 GB through 16 of 40 workers still took 50 to 55 s, and I suspected the HTTP client's selector thread and its 16 KB
+writes. **Both guesses were wrong.** All figures are measured on virtual machines whose speeds vary by up to a factor of 2: three one-core
+coordinators, one-core workers, a four-core client, TLS, and 20M uniform rows of dimension 64 (5.12 GB) in the client's page cache.
+The 50 to 55 s did not recur: the old version took 21 to 41 s.
+
+### Diagnosis, on 16 workers
+
+| Observation | Conclusion |
+|---|---|
+| Plain TCP from the client, 16 connections: 631 MB/s with 1 MiB writes, 695 MB/s with 16,300-byte writes | The write size does not matter. The network's floor is 7 to 8 s |
+| The same with 4 connections: 236 MB/s | One connection carries about 60 MB/s, so one transfer of a 32 MB chunk takes 0.5 s |
+| The selector thread used 1.1 s of CPU in 41 s. The reader waited for a free slot, and 1 to 5 of 16 sockets had unsent bytes | The client waits for replies |
+| Each worker was idle for about half of the time | No processor is the limit |
+| A chunk took 2.7 s: roughly 0.8 s to the endpoint, 0.7 s from there to the storing worker, 0.2 s to write and sync, and 1.0 s to the two replicas (the stages are from another interval of the same series) | Three store-and-forward transfers in sequence. The rate is the bytes in flight divided by that latency |
+| The first upload after a start took 41 s and the second 33 s, in which a worker still compiled for 2 to 5 s | Young JVMs on one core add to the latency |
+
+Single runs of a prototype, with chunks of 32 MB:
+
+| Variant | Seconds | Client's peak MiB |
+|---|--:|--:|
+| 16 chunks in flight | 31.6 | 708 |
+| 32 chunks | 28.7 | 1,918 |
+| 48 chunks | 28.8 | 2,796 |
+| 16 chunks, and the endpoint stores the chunk itself | 20.8 | 710 |
+| 32 chunks, and the endpoint stores the chunk itself | 21.5 | 1,236 |
+
+More memory gains little. Storing at the endpoint gains a third, but was rejected: with 16 endpoints of 400 workers, all chunks would be in
+the copysets of those 16.
+
+### Changes
+
+1. **The client sends a chunk to the worker that stores it.** The import's `chunk_endpoints` lists the workers in chunk order. It is only a
+   hint: the receiving node still chooses the worker, so placement is unchanged, and a stale list costs the forwarding again. The client uses
+   only its configured endpoints, because other workers may be unreachable from it.
+2. **The limit counts bytes instead of chunks.** Every worker gets at least eight chunks, so on 40 workers this file has chunks of 16 MB,
+   and 16 uploads used half of the 512 MiB allowed. Smaller chunks now get up to four times the uploads. A label counts with its maximum size.
+
+On 40 workers, with the same servers for all clients. The first, fourth and fifth row alternated, as did the second and third. Cold means the first
+upload after a restart of all workers.
+
+| Client | Endpoints | Warm, seconds | Cold, seconds | Peak MiB |
+|---|--:|---|---|---|
+| Before (`072ca6d`) | 16 | 24.5, 21.9, 21.4 | 32.3, 31.0, 30.2; 35.6 on the new cluster | 421 to 471 |
+| Change 1 alone | 40 | 18.1, 17.4, 18.8 | | |
+| Change 2 alone | 16 | 17.5, 17.5, 17.0 | | |
+| Both | 16 | 20.8, 18.2, 16.3 | 28.6, 25.8, 28.2 | 687 to 1,051 |
+| Both | 40 | 19.3, 17.6, 17.3 | 24.3, 25.0, 35.2 | 726 to 1,105 |
+
+The 35.2 s were not investigated. The buffers take 488 MiB instead of 244; why some cold runs peak 350 MiB above the warm ones was not
+isolated. The two gains do not add up, and in the warm runs the client's four cores are now 55 to 65% busy: 30 s in the command, 6 s of them
+compiling and 3 s in collection pauses, and 8 s in the tunnel. A cold cluster costs about 9 s more in either version. Compiling the JDK's
+ciphers earlier on the workers (`CompileThresholdScaling` 0.02 for `com.sun.crypto.provider`) gave 26.8 s in one cold run with 40 endpoints,
+which is no gain.
+
+With 40 endpoints, one worker killed and another paused for 10 s, the upload took 20.8 s. Its tree had the digest of the old client's import,
+and a kNN query for one row of each of the 320 chunks returned that row's id at distance 0.
+
+Not tried: replicating a chunk while it arrives, which would leave one transfer's latency, and routing in the Python client.

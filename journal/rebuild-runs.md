@@ -49,5 +49,5 @@ one cluster therefore says little about another: the same commit took 83.9 and 9
 | From an 8-core client to 397 workers during repairs | Stopped at 53% after 60 s |
 | 10 GB through 3 one-core coordinators | Stopped after 138 s; the floor is about 95 s |
 
-The system time was a real cost, but **it was not what limited the upload,** as I had assumed. The command uses less than one core. The next suspect is the
-HTTP client's single connection thread and its 16 KB writes.
+The system time was a real cost, but **it was not what limited the upload,** as I had assumed. The command uses less than one core. The next suspects, the
+HTTP client's single connection thread and its 16 KB writes, were wrong too: see [input-formats.md](input-formats.md#where-an-upload-waits).
