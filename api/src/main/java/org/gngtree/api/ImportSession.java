@@ -20,14 +20,4 @@ public record ImportSession(
         List<String> chunkEndpoints) {
     /** The upper limit of a chunk's size for any dimension. */
     public static final int MAX_CHUNK_BYTES = 32 << 20;
-
-    public ImportSession {
-        // A node of an earlier release omits the field.
-        chunkEndpoints = chunkEndpoints == null ? List.of() : chunkEndpoints;
-    }
-
-    public ImportSession(
-            long id, int maxChunkRowCount, boolean open, boolean unacknowledged, List<Integer> storedChunkIndexes) {
-        this(id, maxChunkRowCount, open, unacknowledged, storedChunkIndexes, List.of());
-    }
 }

@@ -62,24 +62,17 @@ public final class ChunkUploader implements AutoCloseable {
         }
     }
 
-    /** Creates an uploader for chunks of any size, which sends them through the endpoints in turn. */
-    public ChunkUploader(GngTreeClient client, long importId) {
-        this(client, importId, ImportSession.MAX_CHUNK_BYTES, List.of());
-    }
-
     /** Creates an uploader for {@code session}. {@code maxRowBytes} limits the size of a row's values and label. */
     public ChunkUploader(GngTreeClient client, ImportSession session, int maxRowBytes) {
-        this(client, session.id(), (long) session.maxChunkRowCount() * maxRowBytes, session.chunkEndpoints());
-    }
-
-    private ChunkUploader(GngTreeClient client, long importId, long maxChunkBytes, List<String> chunkEndpoints) {
-        this.importId = importId;
-        this.chunkEndpoints =
-                chunkEndpoints.stream().map(ChunkUploader::normalizeEndpoint).toList();
+        importId = session.id();
+        chunkEndpoints = session.chunkEndpoints().stream()
+                .map(ChunkUploader::normalizeEndpoint)
+                .toList();
         List<URI> endpoints = client.getEndpoints();
         for (int index = 0; index < endpoints.size(); index++) {
             endpointClients.put(normalizeEndpoint(endpoints.get(index).toString()), client.createView(index));
         }
+        long maxChunkBytes = (long) session.maxChunkRowCount() * maxRowBytes;
         int uploadCount = computeUploadCount(
                 endpoints.size(), maxChunkBytes, Runtime.getRuntime().maxMemory());
         for (int index = 0; index < uploadCount; index++) {

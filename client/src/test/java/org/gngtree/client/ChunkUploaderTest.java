@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.client.FakeNode.Reply;
 import org.junit.jupiter.api.AutoClose;
@@ -92,16 +91,6 @@ class ChunkUploaderTest {
     void limitsTheBytesInFlight(int endpointCount, long chunkMebibytes, long heapMebibytes, int expectedCount) {
         assertThat(ChunkUploader.computeUploadCount(endpointCount, chunkMebibytes << 20, heapMebibytes << 20))
                 .isEqualTo(expectedCount);
-    }
-
-    @Test
-    void acceptsASessionWithoutChunkEndpoints() throws IOException {
-        cluster.addNode(_ -> new Reply(200, """
-                {"id": 9, "max_chunk_row_count": 1, "open": true, "unacknowledged": false, "stored_chunk_indexes": []}
-                """));
-
-        assertThat(cluster.createClient().beginImport("prints", new ImportRequest(1, 1), null))
-                .isEqualTo(createSession());
     }
 
     private void uploadChunks(ImportSession session, int chunkCount) {

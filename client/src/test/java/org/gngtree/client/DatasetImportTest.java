@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(50)
 class DatasetImportTest {
     private static final int CHUNK_ROW_COUNT = 3;
+    private static final ImportSession SESSION =
+            new ImportSession(9, CHUNK_ROW_COUNT, true, false, List.of(), List.of());
     private static final ImportRequest REQUEST = new ImportRequest(2, 0);
     private static final Reply STORED = new Reply(200, "");
 
@@ -84,7 +86,8 @@ class DatasetImportTest {
                 attemptedChunks.add(request.line()) ? Reply.createError(ErrorCode.UNAVAILABLE, "busy") : STORED);
         SplittableRandom random = new SplittableRandom(1);
 
-        try (ChunkUploader uploader = new ChunkUploader(cluster.createClient(), 9)) {
+        try (ChunkUploader uploader =
+                new ChunkUploader(cluster.createClient(), SESSION, ImportSession.MAX_CHUNK_BYTES / CHUNK_ROW_COUNT)) {
             for (int index = 0; index < 24; index++) {
                 ByteBuffer rows = ByteBuffer.allocate(random.nextInt(1, 100_000) * Float.BYTES)
                         .order(ByteOrder.LITTLE_ENDIAN);
@@ -136,9 +139,7 @@ class DatasetImportTest {
             }
             controlRequests.add(request.line());
             return Reply.createSuccess(
-                    request.line().endsWith("/imports")
-                            ? new ImportSession(9, CHUNK_ROW_COUNT, true, false, List.of())
-                            : new DatasetStatus("prints", 2, 0, 2, List.of()));
+                    request.line().endsWith("/imports") ? SESSION : new DatasetStatus("prints", 2, 0, 2, List.of()));
         });
     }
 }
