@@ -125,13 +125,14 @@ leader. Here it lost power, was cut off one way, was paused and had its clock mo
 | `5941c5a` | Power loss three times on all 12 machines and once on all workers, 220 s | 24,621 | 5,833 | 5 | 17 | 951 | 0 |
 | `71b41fc` | The schedule, 450 s | 41,563 | 26,084 | 26 | 52 | 2,041 | 0 |
 | `64d6d1f` | The schedule, 450 s | 40,161 | 25,877 | 25 | 48 | 1,804 | 0 |
+| `4017c12` | The schedule, 450 s | 41,527 | 26,120 | 22 | 62 | 1,876 | 0 |
 
 After each power loss the workers' files were hashed before the nodes started, so that repair could not hide damage.
 No node logged an exception or exited by itself.
 
 In the first run, the packet loss and the slow disk lasted 135 s instead of the intended 90, by a mistake in the
 schedule. The window that follows the last recovery therefore began after the clients had stopped, and was left out.
-The third and fourth runs have it.
+The later runs have it.
 
 | Observation | Detail |
 |---|---|
