@@ -14,6 +14,7 @@ comparing commits on rented machines. All are measured, on `skewed` rows under t
 | Other machines | `e9aa34e` | 149.6 | 119.7, 120.4, 113.0 | 6.7 | 15.9 | 8.9 | 84.9 | 2.9 |
 | 200M rows, 40 workers | Shortly before `b2885b4` | 91.3, 102.1 | 89.5, 92.5 | 3.6 | 6.3 | 10.0 | 67.4 | 2.0 |
 | | `fd9b4c0` | 91.8 | 83.9 | 5.1 | 6.2 | 6.5 | 64.9 | 0.8 |
+| Other machines, with the disk probe; no worker logged a warning | `4017c12` | 100.8 | 94.9, 84.2, 80.8 | 4.2 | 7.2 | 7.2 | 71.7 | 4.3 |
 
 The phases are those of a row's first rebuild. The step from 137 to 120 s is all in `partition`. The restored barrier
 ([stragglers.md](stragglers.md)) explains up to 10 s of it. For the rest, the slowest sort of the last cluster took 9 s, and those
