@@ -17,11 +17,14 @@ import org.gngtree.cluster.rpc.Codec;
 final class CatalogFormat {
     private static final int VERSION_INPUT_FILES = 2;
 
+    /** Adds commands and optional fields only, so a value of version 2 decodes with those fields null. */
+    private static final int VERSION_CONTENT_CHECKSUMS = 3;
+
     private CatalogFormat() {}
 
     static byte[] encodeValue(Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(VERSION_INPUT_FILES);
+        bytes.write(VERSION_CONTENT_CHECKSUMS);
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
             output.write(Codec.CBOR.writeValueAsBytes(value));
         } catch (IOException error) {
@@ -31,9 +34,10 @@ final class CatalogFormat {
     }
 
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        if (bytes[0] != VERSION_INPUT_FILES) {
+        if (bytes[0] < VERSION_INPUT_FILES || bytes[0] > VERSION_CONTENT_CHECKSUMS) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
-                    + ", but this release reads version " + VERSION_INPUT_FILES + "; run the release that wrote it");
+                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_CONTENT_CHECKSUMS
+                    + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
             return Codec.CBOR.readValue(input.readAllBytes(), type);

@@ -1,0 +1,38 @@
+package org.gngtree.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks which format versions are written and read. Release 0.1.0 reads version 2 only. */
+class CatalogFormatTest {
+    private static final LogEntry ENTRY = new LogEntry(1, new ImportCommands.AbortImport(7));
+
+    @Test
+    void writesVersion3() {
+        assertThat(ENTRY.toBytes()).startsWith(3);
+        assertThat(CatalogFormat.encodeValue(Catalog.EMPTY)).startsWith(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {2, 3})
+    void readsSupportedVersion(byte version) {
+        assertThat(LogEntry.fromBytes(encodeEntry(version))).isEqualTo(ENTRY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {1, 4})
+    void refusesOtherVersion(byte version) {
+        assertThatThrownBy(() -> LogEntry.fromBytes(encodeEntry(version)))
+                .hasMessageContaining("format version " + version + ", but this release reads versions 2 to 3");
+    }
+
+    private static byte[] encodeEntry(byte version) {
+        byte[] bytes = ENTRY.toBytes();
+        bytes[0] = version;
+        return bytes;
+    }
+}
