@@ -30,6 +30,33 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
      */
     static ColumnSelection selectColumns(String location, List<String> names, IntPredicate isList, ReadOptions options)
             throws InvalidVectorFileException {
+        ColumnSelection selection = resolveNames(location, names, isList, options);
+        ColumnOrder order = ColumnOrder.compareNames(selection.vectorNames, options.columnOrder());
+        boolean isExplicit = !options.vectorColumns().isEmpty();
+        if (order == ColumnOrder.POSITIONAL || (order == ColumnOrder.OVERLAPPING && isExplicit)) {
+            return selection;
+        }
+        if (order == ColumnOrder.OVERLAPPING || isExplicit) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "the vector has the columns " + formatNames(selection.vectorNames) + ", but the dataset has "
+                            + formatNames(options.columnOrder())
+                            + "; list the columns in the dataset's order with --vector-column");
+        }
+        int[] indexes = options.columnOrder().stream()
+                .mapToInt(name -> selection.vectorIndexes[indexOfName(selection.vectorNames, name)])
+                .toArray();
+        return createSelection(names, indexes, selection.labelIndex);
+    }
+
+    static String formatNames(List<String> names) {
+        return names.stream().limit(MAX_LISTED_NAME_COUNT).collect(Collectors.joining(", "))
+                + (names.size() > MAX_LISTED_NAME_COUNT ? ", ..." : "");
+    }
+
+    private static ColumnSelection resolveNames(
+            String location, List<String> names, IntPredicate isList, ReadOptions options)
+            throws InvalidVectorFileException {
         String labelColumn = options.labelColumn();
         int labelIndex = labelColumn == null ? -1 : findColumn(location, names, labelColumn);
         if (!options.vectorColumns().isEmpty()) {
@@ -91,10 +118,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         int index = indexOfName(names, name);
         if (index < 0) {
             throw new InvalidVectorFileException(
-                    location,
-                    "has no column '" + name + "'; its columns are "
-                            + names.stream().limit(MAX_LISTED_NAME_COUNT).collect(Collectors.joining(", "))
-                            + (names.size() > MAX_LISTED_NAME_COUNT ? ", ..." : ""));
+                    location, "has no column '" + name + "'; its columns are " + formatNames(names));
         }
         if (names.lastIndexOf(names.get(index)) != index) {
             throw new InvalidVectorFileException(location, "has several columns named '" + name + "'");

@@ -20,7 +20,12 @@ import org.gngtree.formats.storage.InputFile;
  * @param columnNames from the header, or the column numbers from 1; empty for a column that holds no data
  */
 record CsvLayout(
-        char separator, char decimalMark, int preambleRecordCount, List<String> columnNames, ColumnSelection columns) {
+        char separator,
+        char decimalMark,
+        int preambleRecordCount,
+        boolean hasHeader,
+        List<String> columnNames,
+        ColumnSelection columns) {
     private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final int SAMPLE_RECORD_COUNT = 100;
@@ -64,7 +69,7 @@ record CsvLayout(
                 location,
                 names,
                 index -> index < firstRow.size() && firstRow.get(index).startsWith("["),
-                options);
+                headerIndex >= 0 ? options : options.withColumnOrder(List.of()));
         List<String> numbers = sample.stream()
                 .skip(dataIndex)
                 .flatMap(fields -> Arrays.stream(columns.vectorIndexes())
@@ -72,7 +77,8 @@ record CsvLayout(
                         .mapToObj(fields::get))
                 .filter(DecimalNumbers::isNumber)
                 .toList();
-        return new CsvLayout(separator, detectDecimalMark(location, numbers, options), dataIndex, names, columns);
+        return new CsvLayout(
+                separator, detectDecimalMark(location, numbers, options), dataIndex, headerIndex >= 0, names, columns);
     }
 
     /** Returns the separator that yields the most numbers and the least text. */

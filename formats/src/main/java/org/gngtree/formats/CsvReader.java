@@ -22,7 +22,7 @@ final class CsvReader extends RecordReader {
     private CsvReader(InputFile input, CsvLayout layout) throws IOException {
         super(input.getLocation());
         this.layout = layout;
-        setColumnNames(layout.columns().vectorNames());
+        setColumnNames(layout.hasHeader() ? layout.columns().vectorNames() : List.of());
         records = new CsvRecords(Channels.newInputStream(input.openChannel()), layout.separator());
         for (int index = 0; index < layout.preambleRecordCount(); index++) {
             records.readRecord();

@@ -64,10 +64,32 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
                                     + " (both count from 0); every value must be a finite float32");
                 }
             }
+            if (Boolean.TRUE.equals(options.normalizes())) {
+                for (int row = 0; row < count; row++) {
+                    normalizeRow(firstRow + row, destination, offset + row * dimension);
+                }
+            }
             if (nextRow == rowCount) {
                 checkUnchanged();
             }
             return labels;
+        }
+
+        private void normalizeRow(long rowNumber, float[] values, int offset) throws InvalidVectorFileException {
+            double squaredLength = 0;
+            for (int index = offset; index < offset + dimension; index++) {
+                squaredLength += (double) values[index] * values[index];
+            }
+            if (squaredLength == 0) {
+                throw new InvalidVectorFileException(
+                        input.getLocation(),
+                        rowNumber,
+                        "is a zero vector, which --normalize cannot scale to length 1; remove the row");
+            }
+            double length = Math.sqrt(squaredLength);
+            for (int index = offset; index < offset + dimension; index++) {
+                values[index] = (float) (values[index] / length);
+            }
         }
 
         void checkUnchanged() throws IOException {

@@ -4,9 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -69,6 +68,15 @@ public final class VectorFiles implements RowSource {
         return files;
     }
 
+    /** Returns the names of the axes in the first file that has several named vector columns, or an empty list. */
+    public List<String> getColumnNames() {
+        return files.stream()
+                .map(VectorFile::columnNames)
+                .filter(names -> names.size() > 1)
+                .findFirst()
+                .orElse(List.of());
+    }
+
     @Override
     public int getDimension() {
         return files.getFirst().dimension();
@@ -111,15 +119,26 @@ public final class VectorFiles implements RowSource {
 
     /** Axes follow the order of the columns, so the same names in another order would mix them up. */
     private static void checkColumnOrder(List<VectorFile> files) throws InvalidVectorFileException {
-        Map<Set<String>, VectorFile> firstFiles = new HashMap<>();
+        List<VectorFile> earlierFiles = new ArrayList<>();
+        Set<List<String>> checkedNames = new HashSet<>();
         for (VectorFile file : files) {
-            VectorFile first = firstFiles.computeIfAbsent(Set.copyOf(file.columnNames()), _ -> file);
-            if (!first.columnNames().equals(file.columnNames())) {
-                throw new InvalidVectorFileException(
-                        file.input().getLocation(),
-                        "has the columns of " + first.input().getLocation()
-                                + " in another order; list them with --vector-column");
+            if (!checkedNames.add(file.columnNames())) {
+                continue;
             }
+            for (VectorFile earlier : earlierFiles) {
+                ColumnOrder order = ColumnOrder.compareNames(file.columnNames(), earlier.columnNames());
+                if (order != ColumnOrder.POSITIONAL) {
+                    throw new InvalidVectorFileException(
+                            file.input().getLocation(),
+                            "has the columns " + ColumnSelection.formatNames(file.columnNames()) + ", but "
+                                    + earlier.input().getLocation() + " has "
+                                    + (order == ColumnOrder.PERMUTED
+                                            ? "them in another order"
+                                            : ColumnSelection.formatNames(earlier.columnNames()))
+                                    + "; list the coordinates with --vector-column");
+                }
+            }
+            earlierFiles.add(file);
         }
     }
 

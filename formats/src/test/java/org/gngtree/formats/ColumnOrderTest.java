@@ -1,0 +1,69 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A named column stays on its axis across the files of one import and across imports. */
+class ColumnOrderTest {
+    private static final List<String> AXIS_NAMES = List.of("x", "y");
+    private static final ReadOptions OPTIONS = ReadOptions.DEFAULT.withColumnOrder(AXIS_NAMES);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsColumnsInTheOrderOfTheDataset() throws IOException {
+        assertThat(readValues("a.csv", "Y,X\n2,1\n", OPTIONS)).containsExactly(1, 2);
+        assertThat(readValues("a.jsonl", "{\"y\": 2, \"x\": 1}", OPTIONS)).containsExactly(1, 2);
+        assertThat(readValues("b.csv", "CO,Co\n2,1\n", OPTIONS.withColumnOrder(List.of("Co", "CO"))))
+                .containsExactly(1, 2);
+        List<String> reversedNames = List.of("x3", "x2", "x1", "x0");
+        VectorFiles parquet = SampleRows.openFile(
+                SampleRows.getResource("columns-gzip.parquet"), OPTIONS.withColumnOrder(reversedNames));
+        assertThat(SampleRows.readValues(parquet)).startsWith(9, 4, 1, 0);
+        assertThat(parquet.getColumnNames()).isEqualTo(reversedNames);
+    }
+
+    @Test
+    void readsUnrelatedAndUnnamedColumnsByPosition() throws IOException {
+        assertThat(readValues("a.csv", "b,a\n2,1\n", OPTIONS)).containsExactly(2, 1);
+        assertThat(readValues("b.csv", "5,7\n", OPTIONS.withColumnOrder(List.of("2", "1"))))
+                .containsExactly(5, 7);
+        assertThat(SampleRows.openFile(directory.resolve("b.csv"), OPTIONS).getColumnNames())
+                .isEmpty();
+    }
+
+    @Test
+    void renamedColumnMustBeListedInTheOrderOfTheDataset() throws IOException {
+        assertThatThrownBy(() -> readValues("a.csv", "y,z\n2,1\n", OPTIONS))
+                .hasMessageContainingAll("y, z", "x, y", "--vector-column");
+        assertThat(readValues("a.csv", "y,z\n2,1\n", selectColumns("z", "y"))).containsExactly(1, 2);
+        assertThatThrownBy(() -> readValues("a.csv", "x,y\n1,2\n", selectColumns("y", "x")))
+                .hasMessageContaining("dataset's order");
+    }
+
+    @Test
+    void refusesConflictingHeadersInOneImport() throws IOException {
+        Path first = Files.writeString(directory.resolve("a.csv"), "x,y\n1,2\n");
+        for (String header : List.of("Y,X", "y,z")) {
+            Path second = Files.writeString(directory.resolve("b.csv"), header + "\n2,1\n");
+            assertThatThrownBy(() -> VectorFiles.open(List.of(first, second)))
+                    .hasMessageContainingAll("a.csv", "b.csv", "--vector-column");
+        }
+    }
+
+    private static ReadOptions selectColumns(String... names) {
+        return new ReadOptions(List.of(names), List.of(), null, null, null).withColumnOrder(AXIS_NAMES);
+    }
+
+    private float[] readValues(String name, String text, ReadOptions options) throws IOException {
+        return SampleRows.readValues(SampleRows.openFile(Files.writeString(directory.resolve(name), text), options));
+    }
+}
