@@ -1,25 +1,24 @@
 package org.gngtree.formats.storage;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import org.w3c.dom.Element;
@@ -44,16 +43,33 @@ final class S3Client {
             .followRedirects(HttpClient.Redirect.NEVER)
             .connectTimeout(Duration.ofSeconds(10))
             .build();
-    private static final long REQUEST_TIMEOUT_SECONDS = 120;
-    private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final Timing DEFAULT_TIMING =
+            new Timing(Duration.ofSeconds(15), Duration.ofMinutes(2), Duration.ofMillis(250));
+    private static final int MAX_UNANSWERED_ATTEMPT_COUNT = 4;
+    private static final int MAX_DELAY_DOUBLINGS = 5;
     private static final int TOO_MANY_REQUESTS = 429;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-    private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,64})</Code>");
 
     private final S3Access access;
+    private final Timing timing;
+
+    /**
+     * The timeouts of a request.
+     *
+     * @param stallTimeout how long an attempt may receive no data
+     * @param retryTimeout how long status 429 or 5xx is retried
+     * @param firstRetryDelay the upper limit of the first delay, which doubles with each attempt
+     */
+    record Timing(Duration stallTimeout, Duration retryTimeout, Duration firstRetryDelay) {}
+
+    record Reply(int status, HttpHeaders headers, byte[] body) {}
 
     S3Client(S3Access access) {
+        this(access, DEFAULT_TIMING);
+    }
+
+    S3Client(S3Access access, Timing timing) {
         this.access = access;
+        this.timing = timing;
     }
 
     /** Returns the objects whose location starts with {@code prefix}, which is {@code s3://BUCKET/[KEY_PREFIX]}. */
@@ -99,40 +115,65 @@ final class S3Client {
         byte[] bytes = sendRequest(SdkHttpMethod.GET, object.location(), Map.of(), headers)
                 .body();
         if (bytes.length != byteCount) {
-            throw new IOException(object.location() + ": " + access.endpoint() + " returned " + bytes.length
+            throw new SourceException(object.location() + ": " + access.endpoint() + " returned " + bytes.length
                     + " bytes for a range of " + byteCount);
         }
         return bytes;
     }
 
-    private HttpResponse<byte[]> sendRequest(
+    private Reply sendRequest(
             SdkHttpMethod method, String location, Map<String, String> query, Map<String, String> headers)
             throws IOException {
-        String problem = "";
+        long startNanos = System.nanoTime();
+        int unansweredCount = 0;
         try {
-            for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-                Thread.sleep(RETRY_DELAY.multipliedBy((long) attempt * attempt));
-                CompletableFuture<HttpResponse<byte[]>> reply = HTTP_CLIENT.sendAsync(
-                        signRequest(method, location, query, headers), HttpResponse.BodyHandlers.ofByteArray());
+            for (int attempt = 0; ; attempt++) {
+                String problem;
+                boolean isRetryable;
                 try {
-                    HttpResponse<byte[]> response = reply.get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-                    if (response.statusCode() < 300) {
-                        return response;
+                    Reply reply = receiveReply(signRequest(method, location, query, headers));
+                    if (reply.status() < 300) {
+                        return reply;
                     }
-                    problem = describeFailure(response);
-                    if (response.statusCode() < 500 && response.statusCode() != TOO_MANY_REQUESTS) {
-                        break;
-                    }
+                    problem = S3Failures.describeReply(reply, access.region());
+                    isRetryable = reply.status() >= 500 || reply.status() == TOO_MANY_REQUESTS;
                 } catch (ExecutionException | TimeoutException exception) {
-                    reply.cancel(true);
-                    problem = "did not reply: " + Objects.requireNonNullElse(exception.getCause(), exception);
+                    problem = "did not reply: " + exception.getMessage();
+                    isRetryable = ++unansweredCount < MAX_UNANSWERED_ATTEMPT_COUNT;
                 }
+                if (!isRetryable
+                        || System.nanoTime() - startNanos
+                                > timing.retryTimeout().toNanos()) {
+                    throw new SourceException(location + ": " + access.endpoint() + " " + problem);
+                }
+                // The jitter keeps throttled workers from retrying at the same time.
+                long maxDelayNanos = timing.firstRetryDelay().toNanos() << Math.min(attempt, MAX_DELAY_DOUBLINGS);
+                Thread.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(maxDelayNanos / 2, maxDelayNanos)));
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException(location + ": the request was interrupted");
         }
-        throw new IOException(location + ": " + access.endpoint() + " " + problem);
+    }
+
+    /** Waits while data arrives. The timeout of {@link HttpRequest} would not cover the body. */
+    private Reply receiveReply(HttpRequest request) throws InterruptedException, ExecutionException, TimeoutException {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        CompletableFuture<HttpResponse<Void>> exchange = HTTP_CLIENT.sendAsync(
+                request, HttpResponse.BodyHandlers.ofByteArrayConsumer(bytes -> bytes.ifPresent(body::writeBytes)));
+        while (true) {
+            int receivedBytes = body.size();
+            try {
+                HttpResponse<Void> response = exchange.get(timing.stallTimeout().toMillis(), TimeUnit.MILLISECONDS);
+                return new Reply(response.statusCode(), response.headers(), body.toByteArray());
+            } catch (TimeoutException exception) {
+                if (body.size() == receivedBytes) {
+                    exchange.cancel(true);
+                    throw new TimeoutException(
+                            "no data arrived for " + timing.stallTimeout().toSeconds() + " s");
+                }
+            }
+        }
     }
 
     private HttpRequest signRequest(
@@ -161,18 +202,6 @@ final class S3Client {
         });
         headers.forEach(request::header);
         return request.build();
-    }
-
-    /** Takes only the error code from the body, because the rest can repeat the access key id. */
-    private static String describeFailure(HttpResponse<byte[]> response) {
-        Matcher code = ERROR_CODE.matcher(new String(response.body(), StandardCharsets.UTF_8));
-        String advice = switch (response.statusCode()) {
-            case 401, 403 -> "; check the credentials and the region";
-            case 404 -> "; no such bucket or object";
-            case 412 -> "; the object was modified while it was being read";
-            default -> "";
-        };
-        return "replied with status " + response.statusCode() + (code.find() ? " " + code.group(1) : "") + advice;
     }
 
     private Element parseXml(String location, byte[] body) throws IOException {
