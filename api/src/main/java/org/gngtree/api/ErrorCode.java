@@ -12,6 +12,7 @@ public enum ErrorCode {
     INTERNAL(500),
     UNAVAILABLE(503),
     OVERLOADED(503),
+    RECOVERY_REQUIRED(503),
     DEADLINE_EXCEEDED(504);
 
     private final int httpStatus;

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.NodeRole;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.node.ClusterNode;
@@ -171,7 +171,7 @@ public final class NodeServer {
      * the compiler and the background warm-up, and answer almost nothing. See journal/query-speed.md.
      */
     private void warmUpSearchOfRestartedWorker(DirectoryDisk disk) throws IOException {
-        if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobNames::isShard)) {
+        if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobKind.SHARD::matchesName)) {
             LOGGER.info("{} holds shards, and compiles the search code before it listens", node.name());
             ShardSearcher.warmUp();
         }

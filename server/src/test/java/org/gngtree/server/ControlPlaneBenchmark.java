@@ -14,6 +14,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
@@ -120,9 +121,11 @@ final class ControlPlaneBenchmark {
     private void publishVersion(Placement placement, long buildId, int shardCount) {
         List<Blob> shards = IntStream.range(0, shardCount)
                 .mapToObj(index -> createBlob(
-                        placement, BlobNames.getShardName(buildId, index), random.nextInt(50_000_000, 120_000_000)))
+                        placement,
+                        new BuildKey(buildId, 0).getShardName(index),
+                        random.nextInt(50_000_000, 120_000_000)))
                 .toList();
-        Blob manifest = createBlob(placement, BlobNames.getManifestName(buildId), 1);
+        Blob manifest = createBlob(placement, new BuildKey(buildId, 0).getManifestName(), 1);
         client.submitCommand(new BuildCommands.PublishVersion(buildId, "digest", manifest, shards));
         workers.activateRevision(client.getCatalog().revision());
     }

@@ -2,6 +2,7 @@ package org.gngtree.server;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,12 +17,15 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.membership.AppliedHistory;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
 import org.gngtree.cluster.system.SystemScheduler;
@@ -70,7 +74,8 @@ final class EmulatedWorkers {
             return new CatalogClient(
                     coordinatorAddresses,
                     scheduler,
-                    new Rpc(workerAddress, new NettyTransport(transportOptions), tasks));
+                    new Rpc(workerAddress, new NettyTransport(transportOptions), tasks),
+                    new HistoryMarker(new DirectoryDisk(Files.createTempDirectory("emulated-worker")), scheduler));
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
@@ -124,14 +129,14 @@ final class EmulatedWorkers {
             updateBytes.addAndGet(snapshot.length);
             catalog = catalogsBySnapshotHash.getValue(
                     Arrays.hashCode(Arrays.copyOfRange(snapshot, snapshot.length - 4, snapshot.length)),
-                    () -> new CatalogUpdate(snapshot, 0, List.of()).applyTo(base, base));
+                    () -> new CatalogUpdate(snapshot, 0, List.of()).applyTo(base));
         }
         for (byte[] entry : update.entries()) {
             updateBytes.addAndGet(entry.length);
             Catalog previous = catalog;
             catalog = catalogsByRevision.getValue(
                     previous.revision() + 1,
-                    () -> new CatalogUpdate(null, previous.revision(), List.of(entry)).applyTo(previous, previous));
+                    () -> new CatalogUpdate(null, previous.revision(), List.of(entry)).applyTo(previous));
         }
         return catalog;
     }
@@ -178,6 +183,7 @@ final class EmulatedWorkers {
                     LeaderMethods.SyncReply reply = client.requestUpdate(new LeaderMethods.SyncRequest(
                             catalog.revision(),
                             catalog.historyHash(),
+                            AppliedHistory.NONE,
                             catalog.revision() == 0,
                             hasHeartbeat ? new Heartbeat(name, 1L << 50, catalog.revision(), Set.of(), Set.of()) : null,
                             Set.of()));

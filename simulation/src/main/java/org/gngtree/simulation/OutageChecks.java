@@ -12,7 +12,6 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
@@ -224,8 +223,8 @@ final class OutageChecks {
     private List<SimulatedNode> drawShardHolders() {
         Catalog catalog = cluster.getCommittedCatalog();
         Version version = catalog.requireDataset(dataset.getName()).requireVersion(null);
-        return listHolders(
-                catalog.requireBlob(BlobNames.getShardName(version.buildId(), random.nextInt(version.shardCount()))));
+        return listHolders(catalog.requireBlob(
+                catalog.getBuildKey(version.buildId()).getShardName(random.nextInt(version.shardCount()))));
     }
 
     private Blob drawChunk() {

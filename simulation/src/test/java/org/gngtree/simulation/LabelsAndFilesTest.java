@@ -9,7 +9,6 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -94,7 +93,8 @@ class LabelsAndFilesTest {
             long buildId = scripted.builds.submitBuild(scripted.dataset);
             scripted.importer.removeFile(scripted.dataset.getInput().getFiles().getFirst());
             runBuild();
-            faults.destroyFile(BlobNames.getShardName(buildId, 0));
+            faults.destroyFile(
+                    scripted.cluster.getCommittedCatalog().getBuildKey(buildId).getShardName(0));
             scripted.convergence.awaitStorage();
 
             assertAnswers(scripted.client.drawNode(), 1);

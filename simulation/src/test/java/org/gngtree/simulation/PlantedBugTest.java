@@ -67,7 +67,7 @@ class PlantedBugTest {
                             publish.shards().subList(0, publish.shards().size() - 1);
                     Command command = new BuildCommands.PublishVersion(
                             publish.buildId(), publish.treeDigest(), publish.manifest(), shards);
-                    arguments[0] = new LogEntry(entry.fencingTerm(), command).toBytes();
+                    arguments[0] = new LogEntry(entry.fencingTerm(), entry.leaderId(), command).toBytes();
                 }
                 return original.invoke();
             };

@@ -71,12 +71,19 @@ final class ScriptedCluster {
 
     /** Runs {@code scenario} once all nodes are ready, and then checks every digest, answer and label of its history. */
     void runScenario(Runnable scenario) {
-        CompletableFuture<Void> completion = client.startTask(() -> {
-            convergence.awaitNodes();
+        runUnchecked(() -> {
             scenario.run();
             List<BuildStatus> statuses = builds.listBuilds();
             buildHistory.checkOutcome(statuses);
             dataset.checkOutcome(new DatasetClient(cluster, dataset).getStatus(), statuses);
+        });
+    }
+
+    /** Runs {@code scenario} once all nodes are ready, without the final checks of the dataset's history. */
+    void runUnchecked(Runnable scenario) {
+        CompletableFuture<Void> completion = client.startTask(() -> {
+            convergence.awaitNodes();
+            scenario.run();
         });
         loop.runUntil(completion::isDone);
         assertThat(loop.getTrace().getViolation()).isNull();

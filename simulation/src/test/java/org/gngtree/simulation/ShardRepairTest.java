@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.check.BuildHistory;
 import org.gngtree.simulation.check.DatasetHistory;
@@ -49,7 +48,7 @@ class ShardRepairTest {
             worker.getMachine()
                     .getDisk()
                     .getFiles()
-                    .get(BlobNames.getShardName(buildId, 0))
+                    .get(cluster.getCommittedCatalog().getBuildKey(buildId).getShardName(0))
                     .truncateContents(1);
             convergence.awaitStorage();
             assertThat(queries.sendQuery(worker, queries.createFullQuery(), false, 1))

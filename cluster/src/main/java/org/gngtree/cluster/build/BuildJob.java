@@ -1,5 +1,6 @@
 package org.gngtree.cluster.build;
 
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.rpc.TrafficMeter;
 
 /**
@@ -9,9 +10,9 @@ import org.gngtree.cluster.rpc.TrafficMeter;
  * @param repair whether the request rebuilds a lost shard of a committed build
  * @param sender the node that sent the request, which holds every shared value that the request needs
  */
-record BuildJob(long buildId, long revision, boolean repair, String sender) {
+record BuildJob(BuildKey key, long revision, boolean repair, String sender) {
     BuildJob forwardFrom(String node) {
-        return new BuildJob(buildId, revision, repair, node);
+        return new BuildJob(key, revision, repair, node);
     }
 
     /** A request of a build. */
@@ -20,7 +21,7 @@ record BuildJob(long buildId, long revision, boolean repair, String sender) {
 
         @Override
         default long getOwnerId() {
-            return job().buildId();
+            return job().key().id();
         }
     }
 }

@@ -13,6 +13,7 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Member;
@@ -86,7 +87,8 @@ public final class BuildQueue {
         if (build.state() == BuildState.QUEUED) {
             startBuild(build);
         }
-        BuildJob job = new BuildJob(build.id(), leadership.getCatalog().revision(), false, node.getName());
+        Catalog catalog = leadership.getCatalog();
+        BuildJob job = new BuildJob(catalog.getBuildKey(build.id()), catalog.revision(), false, node.getName());
         services.workspaces.useWorkspace(job, workspace -> {
             ProgressReporter progress = new ProgressReporter(node, leadership, services.recorder, build);
             AtomicBoolean isRunning = new AtomicBoolean(true);
@@ -107,7 +109,7 @@ public final class BuildQueue {
         if (shortage.isPresent()) {
             if (!shortage.get().equals(build.progress().waitingReason())) {
                 leadership.commitCommand(new BuildCommands.ReportProgress(
-                        build.id(), new Build.Progress(0, "queued", shortage.get(), Map.of())));
+                        build.id(), new Build.Progress(0, BuildPhase.QUEUED.getName(), shortage.get(), Map.of())));
             }
             throw new ApiException(ErrorCode.UNAVAILABLE, shortage.get());
         }
@@ -123,7 +125,8 @@ public final class BuildQueue {
                         .mapToInt(Member::taskSlotCount)
                         .min()
                         .orElse(1));
-        leadership.commitCommand(new BuildCommands.StartBuild(build.id(), limit));
+        leadership.commitCommand(
+                new BuildCommands.StartBuild(build.id(), limit, catalog.computeContentHash(build.id(), limit)));
     }
 
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */

@@ -9,11 +9,13 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ final class BuildRun {
     private final UpperTreeGrower grower;
     private final FinishedShards shards;
     private final VersionPublisher publisher;
-    private @Nullable Long inputChecksum;
+    private @Nullable InputChecksum inputChecksum;
 
     BuildRun(
             BuildServices services,
@@ -48,7 +50,7 @@ final class BuildRun {
         this.progress = progress;
         this.grower = new UpperTreeGrower(services, leadership, workspace, job, progress);
         this.shards = new FinishedShards(node, services.replicator);
-        this.publisher = new VersionPublisher(services, leadership, job.buildId(), shards);
+        this.publisher = new VersionPublisher(services, leadership, job.key(), shards);
     }
 
     void advanceToCommit() {
@@ -63,13 +65,13 @@ final class BuildRun {
         ShardPlan plan = ShardPlan.pack(tree, getBuild().subtreeRowLimit());
         workspace.getValues().publishPlan(tree, plan);
         if (inputChecksum == null) {
-            progress.advanceTo(ProgressReporter.Phase.PARTITION, 0);
+            progress.advanceTo(BuildPhase.PARTITION, 0);
             inputChecksum = sortPartitions(tree, plan);
         }
         for (boolean isPublished = false; !isPublished; ) {
             buildMissingShards(tree, plan);
             if (shards.getCount() == plan.getShardCount()) {
-                progress.advanceTo(ProgressReporter.Phase.COMMIT, 0);
+                progress.advanceTo(BuildPhase.COMMIT, 0);
                 isPublished = publisher.tryPublishVersion(tree, inputChecksum);
             }
         }
@@ -79,9 +81,9 @@ final class BuildRun {
      * Sorts all partitions by shard, and returns the input's checksum. No pull starts earlier, because hundreds of waiting
      * calls delay the slowest sort; see journal/stragglers.md.
      */
-    private long sortPartitions(UpperTree tree, ShardPlan plan) {
+    private InputChecksum sortPartitions(UpperTree tree, ShardPlan plan) {
         if (plan.getShardCount() == 0) {
-            return 0;
+            return InputChecksum.EMPTY;
         }
         List<String> pushTargets = isPushed() ? planBuilders(plan) : List.of();
         return services.reduceTree.reduceAll(
@@ -102,12 +104,12 @@ final class BuildRun {
     }
 
     private Build getBuild() {
-        return leadership.getCatalog().requireBuild(job.buildId());
+        return leadership.getCatalog().requireBuild(job.key().id());
     }
 
     private void checkActive() {
         if (!leadership.isCurrent() || getBuild().state().isFinal()) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "build " + job.buildId() + " was interrupted");
+            throw new ApiException(ErrorCode.UNAVAILABLE, "build " + job.key().id() + " was interrupted");
         }
     }
 
@@ -135,15 +137,15 @@ final class BuildRun {
     }
 
     private void reportShardProgress(ShardPlan plan) {
-        progress.advanceTo(ProgressReporter.Phase.SHARDS, (double) shards.getCount() / plan.getShardCount());
+        progress.advanceTo(BuildPhase.SHARDS, (double) shards.getCount() / plan.getShardCount());
     }
 
     /** Waits for the reachable nodes to switch to the published version, and then reports the build as committed. */
     private void activateVersion() {
-        progress.advanceTo(ProgressReporter.Phase.ACTIVATE, 0);
+        progress.advanceTo(BuildPhase.ACTIVATE, 0);
         // The nodes discard their counters once the build is final, so they are read first.
-        CompletableFuture<BuildProfiler.Summary> pendingSummary =
-                node.tasks().forkTask(() -> services.profiler.summarizeBuild(job.buildId()));
+        CompletableFuture<BuildProfiler.Summary> pendingSummary = node.tasks()
+                .forkTask(() -> services.profiler.summarizeBuild(job.key().id()));
         services.versionLoader.activateRevision(leadership.getCatalog().revision());
         BuildProfiler.Summary summary = Tasks.joinUnwrapped(pendingSummary);
         progress.commitProgress();
@@ -154,6 +156,6 @@ final class BuildRun {
                 (node.scheduler().getEpochMillis() - getBuild().specification().submitEpochMillis()) / 1e3;
         Build.Outcome outcome =
                 new Build.Outcome(Math.max(phaseSum, wallSeconds), summary.networkBytes(), summary.phaseUsage(), null);
-        leadership.commitCommand(new BuildCommands.FinishBuild(job.buildId(), BuildState.COMMITTED, outcome));
+        leadership.commitCommand(new BuildCommands.FinishBuild(job.key().id(), BuildState.COMMITTED, outcome));
     }
 }

@@ -73,7 +73,7 @@ final class FinishedShards {
 
     /** Starts to add replicas to {@code blob}, which lists the intact ones, unless that is already under way. */
     void startRestoration(Blob blob, Set<String> excludedWorkers) {
-        int shardIndex = BlobNames.getShardIndex(blob.name());
+        int shardIndex = BlobNames.getIndex(blob.name());
         restorations.values().removeIf(CompletableFuture::isDone);
         restorations.computeIfAbsent(
                 blob.name(),

@@ -5,11 +5,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.core.tree.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +64,8 @@ final class PartitionState {
             }
         }
         RowBlock rows = new RowBlock(workspace.getDimension(), partition.rowCount());
-        AtomicLong checksum = new AtomicLong();
-        reader.forEachBlock(partition.firstRow(), partition.rowCount(), block -> {
-            checksum.addAndGet(RowChecksum.sumRows(block));
-            rows.addRows(block);
-        });
-        LoadedRows loaded = new LoadedRows(rows, checksum.get());
+        LoadedRows loaded =
+                new LoadedRows(rows, reader.sumRows(partition.firstRow(), partition.rowCount(), rows::addRows));
         synchronized (this) {
             residentRows = isResident() ? loaded : null;
         }
@@ -217,8 +212,8 @@ final class PartitionState {
         return sample;
     }
 
-    /** All rows of the partition, and their {@link RowChecksum} as they were read from the chunk. */
-    record LoadedRows(RowBlock rows, long checksum) {}
+    /** All rows of the partition, and their checksums as they were read from the chunk. */
+    record LoadedRows(RowBlock rows, InputChecksum checksum) {}
 
     /** Returns rows by their index in the partition, in a block that the next call may overwrite. */
     @FunctionalInterface

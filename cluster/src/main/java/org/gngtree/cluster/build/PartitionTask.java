@@ -2,7 +2,6 @@ package org.gngtree.cluster.build;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.RoundStatistics;
@@ -131,7 +131,9 @@ sealed interface PartitionTask<T> {
     }
 
     /** Sorts the rows by shard and returns their checksum. They go to scratch files, or to {@code pushTargets} if there are any. */
-    record SortByShard(int levelCount, List<String> pushTargets) implements PartitionTask<Long> {
+    record SortByShard(int levelCount, List<String> pushTargets) implements PartitionTask<InputChecksum> {
+        private static final Codec<InputChecksum> RESULT_CODEC = Codec.createCbor(InputChecksum.class);
+
         @Override
         public void fetchValues(SharedValues values, BuildJob job) {
             values.getLevels(job, levelCount);
@@ -139,7 +141,7 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<Long> prepareTask(
+        public IntFunction<InputChecksum> prepareTask(
                 NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions) {
             workspace.getShuffleStore().planRuns(partitions);
             return index -> pushTargets.isEmpty()
@@ -148,18 +150,18 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public Long mergeResults(Long first, Long second) {
-            return first + second;
+        public InputChecksum mergeResults(InputChecksum first, InputChecksum second) {
+            return first.addChecksum(second);
         }
 
         @Override
-        public byte[] encodeResult(Long result) {
-            return ByteBuffer.allocate(Long.BYTES).putLong(result).array();
+        public byte[] encodeResult(InputChecksum result) {
+            return RESULT_CODEC.encoder().apply(result);
         }
 
         @Override
-        public Long decodeResult(byte[] bytes) {
-            return ByteBuffer.wrap(bytes).getLong();
+        public InputChecksum decodeResult(byte[] bytes) {
+            return RESULT_CODEC.decoder().apply(bytes);
         }
     }
 }

@@ -2,12 +2,12 @@ package org.gngtree.cluster.build;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
@@ -22,7 +22,7 @@ final class ProgressReporter {
     private final BuildRecorder recorder;
     private final long buildId;
     private final Map<String, Double> phaseSeconds;
-    private Phase phase = Phase.SCAN;
+    private BuildPhase phase = BuildPhase.SCAN;
     private long phaseStartNanoTime;
     private double fraction;
     private @Nullable String waitingReason;
@@ -39,9 +39,12 @@ final class ProgressReporter {
 
     void startReporting(BooleanSupplier isActive) {
         node.tasks().repeatWhile("Reporting progress", isActive, INTERVAL, () -> {
-            Build.Progress committed =
-                    leadership.getCatalog().requireBuild(buildId).progress();
-            Build.Progress current = getProgress();
+            Build build = leadership.getCatalog().requireBuild(buildId);
+            if (build.state().isFinal()) {
+                return;
+            }
+            Build.Progress committed = build.progress();
+            Build.Progress current = committed.advanceTo(getProgress());
             if (current.fraction() > committed.fraction()
                     || !current.phase().equals(committed.phase())
                     || !Objects.equals(current.waitingReason(), committed.waitingReason())) {
@@ -55,11 +58,11 @@ final class ProgressReporter {
     }
 
     /** Enters or continues {@code newPhase}, of which {@code phaseFraction} is done. An advance ends any waiting. */
-    synchronized void advanceTo(Phase newPhase, double phaseFraction) {
+    synchronized void advanceTo(BuildPhase newPhase, double phaseFraction) {
         accountTime();
         phase = newPhase;
         recorder.recordPhase(buildId, phase.getName());
-        double newFraction = newPhase.start + phaseFraction * (newPhase.end - newPhase.start);
+        double newFraction = newPhase.getProgress(phaseFraction);
         if (newFraction > fraction) {
             fraction = newFraction;
             waitingReason = null;
@@ -80,27 +83,5 @@ final class ProgressReporter {
         phaseSeconds.merge(phase.getName(), (nanoTime - phaseStartNanoTime) / 1e9, Double::sum);
         phaseStartNanoTime = nanoTime;
         recorder.recordPhase(buildId, phase.getName());
-    }
-
-    /** The phases of a build, each with its range of the progress scale. */
-    enum Phase {
-        SCAN(0, 0.04),
-        TRAIN(0.04, 0.2),
-        PARTITION(0.2, 0.25),
-        SHARDS(0.25, 0.96),
-        COMMIT(0.96, 0.99),
-        ACTIVATE(0.99, 0.999);
-
-        private final double start;
-        private final double end;
-
-        Phase(double start, double end) {
-            this.start = start;
-            this.end = end;
-        }
-
-        String getName() {
-            return name().toLowerCase(Locale.ROOT);
-        }
     }
 }

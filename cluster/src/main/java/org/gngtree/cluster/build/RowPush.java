@@ -14,6 +14,7 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.InputChecksum;
 
 /** The push plan of the shuffle. It is an optimization only: a builder pulls whatever has not arrived. */
 final class RowPush {
@@ -30,8 +31,8 @@ final class RowPush {
         });
     }
 
-    /** Sends the segments of a partition to {@code builders}, which lists the builder of each shard, and returns its row checksum. */
-    static long pushPartition(
+    /** Sends the segments of a partition to {@code builders}, which lists the builder of each shard, and returns its checksums. */
+    static InputChecksum pushPartition(
             NodeContext node,
             Workspace workspace,
             BuildJob job,
@@ -66,7 +67,7 @@ final class RowPush {
                                                             message.getKey(),
                                                             PUSH,
                                                             new PushRequest(job, partitionIndex, message.getValue()))));
-            return rows.getRowChecksums()[0];
+            return rows.getChecksums()[0];
         });
     }
 

@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.VersionLoader;
@@ -105,7 +104,7 @@ final class ShardBuilder {
         BuildJob job = request.job();
         workspace.getValues().getLevels(job, request.levelCount());
         workspace.getValues().getShardMap(job);
-        String name = BlobNames.getShardName(job.buildId(), request.shardIndex());
+        String name = job.key().getShardName(request.shardIndex());
         long rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
         long expectedBytes =
                 BuildSizing.estimateShardBytes(workspace.getParameters(), rowCount, workspace.getDimension());

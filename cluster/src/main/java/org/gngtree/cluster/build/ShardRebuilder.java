@@ -2,6 +2,7 @@ package org.gngtree.cluster.build;
 
 import java.util.List;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.Leadership;
@@ -29,7 +30,7 @@ public final class ShardRebuilder {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         List<Blob> lostShards = catalog.blobs().values().stream()
-                .filter(blob -> BlobNames.isShard(blob.name())
+                .filter(blob -> BlobKind.SHARD.matchesName(blob.name())
                         && health.findRebuildTarget(blob).isPresent())
                 .toList();
         services.node
@@ -47,17 +48,12 @@ public final class ShardRebuilder {
     private void rebuildShard(Catalog catalog, Blob blob, String worker) {
         LOG.warn("Shard {} has no intact replica; rebuilding it on {}", blob.name(), worker);
         long buildId = BlobNames.getOwnerId(blob.name());
-        BuildJob job = new BuildJob(buildId, catalog.revision(), true, services.node.getName());
+        BuildJob job = new BuildJob(catalog.getBuildKey(buildId), catalog.revision(), true, services.node.getName());
         services.workspaces.useWorkspace(job, workspace -> {
             Manifest manifest = services.manifests.getManifest(catalog, buildId).manifest();
             workspace.getValues().publishPlan(manifest.getUpperTree(), manifest.getPlan());
             return services.shardBuilder.requestShard(
-                    worker,
-                    job,
-                    manifest.getUpperTree(),
-                    manifest.getPlan(),
-                    BlobNames.getShardIndex(blob.name()),
-                    blob);
+                    worker, job, manifest.getUpperTree(), manifest.getPlan(), BlobNames.getIndex(blob.name()), blob);
         });
     }
 }

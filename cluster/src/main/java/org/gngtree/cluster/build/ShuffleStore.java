@@ -21,6 +21,7 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +81,11 @@ final class ShuffleStore {
         }
     }
 
-    /** Sorts the run of a planned partition unless that is done, and returns the partition's row checksum. */
-    long sortPartition(BuildJob job, int levelCount, int partitionIndex) {
+    /** Sorts the run of a planned partition unless that is done, and returns the partition's checksums. */
+    InputChecksum sortPartition(BuildJob job, int levelCount, int partitionIndex) {
         Run run = getRun(partitionIndex);
         return Tasks.joinUnwrapped(startRun(job, levelCount, run))
-                .rowChecksums()[run.partitions().indexOf(partitionIndex)];
+                .checksums()[run.partitions().indexOf(partitionIndex)];
     }
 
     /**
@@ -204,7 +205,7 @@ final class ShuffleStore {
                     file.appendSegments(Scheduler.WorkClass.BACKGROUND, rows.getSegmentCount(), rows::encodeSegment);
             files.add(file);
             states.forEach(PartitionState::clearCaches);
-            return new StoredRun(index, rows.getRowChecksums());
+            return new StoredRun(index, rows.getChecksums());
         } catch (RuntimeException error) {
             file.close();
             throw error;
@@ -229,7 +230,7 @@ final class ShuffleStore {
 
     private record Run(List<Integer> partitions) {}
 
-    private record StoredRun(SegmentFile.Index segments, long[] rowChecksums) {}
+    private record StoredRun(SegmentFile.Index segments, InputChecksum[] checksums) {}
 
     private record InboxKey(int shardIndex, int partitionIndex) {}
 }

@@ -3,16 +3,16 @@ package org.gngtree.cluster.build;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
-import org.gngtree.core.shard.RowChecksum;
 
 /** The rows of a run of partitions in memory, as {@link RowSegments} ordered by shard and then by partition. Not thread-safe. */
 final class SortedRows {
     private final List<int[]> labels;
     private final RowBlock[] rows;
     private final RowGroups[] rowsByShard;
-    private final long[] rowChecksums;
+    private final InputChecksum[] checksums;
     private final int shardCount;
     private final RowSegments.Encoder encoder;
 
@@ -21,7 +21,7 @@ final class SortedRows {
         this.labels = labels;
         this.rows = new RowBlock[members.size()];
         this.rowsByShard = new RowGroups[members.size()];
-        this.rowChecksums = new long[members.size()];
+        this.checksums = new InputChecksum[members.size()];
         this.shardCount = shardMap.shardCount();
         this.encoder = new RowSegments.Encoder(dimension);
         for (int member = 0; member < members.size(); member++) {
@@ -38,9 +38,9 @@ final class SortedRows {
         return shardCount * rows.length;
     }
 
-    /** Returns the {@link RowChecksum} of each partition's rows as they were read from the chunk. */
-    long[] getRowChecksums() {
-        return rowChecksums;
+    /** Returns the checksums of each partition's rows as they were read from the chunk. */
+    InputChecksum[] getChecksums() {
+        return checksums;
     }
 
     /** Returns a segment in a heap buffer that the next call overwrites. */
@@ -60,7 +60,7 @@ final class SortedRows {
         rowsByShard[member] = state.readRows(reader -> {
             PartitionState.LoadedRows loaded = state.loadRows(reader);
             rows[member] = loaded.rows();
-            rowChecksums[member] = loaded.checksum();
+            checksums[member] = loaded.checksum();
             int[] shards = Arrays.stream(labels.get(member))
                     .map(label -> shardByLabel[label])
                     .toArray();

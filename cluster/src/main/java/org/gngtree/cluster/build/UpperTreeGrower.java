@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.runtime.Tasks;
@@ -43,9 +43,7 @@ final class UpperTreeGrower {
             checkActive.run();
             int levelCount = tree.getLevels().size();
             // The number of levels is unknown in advance, and each tends to have fewer rows than the last.
-            progress.advanceTo(
-                    levelCount == 0 ? ProgressReporter.Phase.SCAN : ProgressReporter.Phase.TRAIN,
-                    1 - Math.pow(0.7, levelCount));
+            progress.advanceTo(levelCount == 0 ? BuildPhase.SCAN : BuildPhase.TRAIN, 1 - Math.pow(0.7, levelCount));
             workspace.getValues().publishTree(tree);
             Level level = tree.createLevel(services.levelTrainer.trainLevel(workspace, job, tree, checkActive));
             workspace.getValues().publishLevel(levelCount, level);
@@ -57,7 +55,7 @@ final class UpperTreeGrower {
     }
 
     private UpperTree restoreOrCreateTree() {
-        Build build = leadership.getCatalog().requireBuild(job.buildId());
+        Build build = leadership.getCatalog().requireBuild(job.key().id());
         Build.Checkpoint checkpoint = build.checkpoint();
         if (checkpoint != null) {
             AtomicReference<byte[]> bytes = new AtomicReference<>();
@@ -70,7 +68,7 @@ final class UpperTreeGrower {
         long rowCount = build.specification().rowCount();
 
         // Removed files leave gaps, so the ids of the input are not the range from 0 to its row count.
-        List<Chunk> input = leadership.getCatalog().getInput(job.buildId());
+        List<Chunk> input = leadership.getCatalog().getInput(job.key().id());
         return UpperTree.createRoot(
                 workspace.getParameters(),
                 workspace.getDimension(),
@@ -89,11 +87,11 @@ final class UpperTreeGrower {
         services.node
                 .scheduler()
                 .startThread(() -> Tasks.tryAction("Saving a checkpoint", () -> {
-                    Blob local = services.store.storeBytes(
-                            BlobNames.getCheckpointName(job.buildId(), levelCount), tree.toBytes());
+                    Blob local = services.store.storeBytes(job.key().getCheckpointName(levelCount), tree.toBytes());
                     Build.Checkpoint checkpoint =
                             new Build.Checkpoint(levelCount, services.replicator.replicateLocalBlob(local));
-                    leadership.commitCommand(new BuildCommands.SaveCheckpoint(job.buildId(), checkpoint));
+                    leadership.commitCommand(
+                            new BuildCommands.SaveCheckpoint(job.key().id(), checkpoint));
                 }));
     }
 }

@@ -8,11 +8,12 @@ import java.util.Set;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.tree.UpperTree;
@@ -22,22 +23,22 @@ final class VersionPublisher {
     private final BuildServices services;
     private final NodeContext node;
     private final Leadership leadership;
-    private final long buildId;
+    private final BuildKey key;
     private final FinishedShards shards;
 
-    VersionPublisher(BuildServices services, Leadership leadership, long buildId, FinishedShards shards) {
+    VersionPublisher(BuildServices services, Leadership leadership, BuildKey key, FinishedShards shards) {
         this.services = services;
         this.node = services.node;
         this.leadership = leadership;
-        this.buildId = buildId;
+        this.key = key;
         this.shards = shards;
     }
 
     /** Publishes the version and returns true, or starts to restore the shards that lack replicas and returns false. */
-    boolean tryPublishVersion(UpperTree tree, long inputChecksum) {
+    boolean tryPublishVersion(UpperTree tree, InputChecksum inputChecksum) {
         Manifest manifest = createManifest(tree, inputChecksum);
         Blob manifestBlob = services.replicator.replicateLocalBlob(
-                services.store.storeBytes(BlobNames.getManifestName(buildId), manifest.toBytes()));
+                services.store.storeBytes(key.getManifestName(), manifest.toBytes()));
         List<Blob> shardBlobs = shards.listBlobs();
         Confirmations confirmations = new Confirmations(services.versionLoader.loadVersion(manifestBlob, shardBlobs));
         Placement placement = services.replicator.getPlacement(node.getCatalog());
@@ -53,22 +54,21 @@ final class VersionPublisher {
             return false;
         }
         leadership.commitCommand(new BuildCommands.PublishVersion(
-                buildId,
+                key.id(),
                 manifest.getTreeDigest(),
                 chooseManifestReplicas(manifestBlob, confirmations, placement),
                 confirmedShards));
         return true;
     }
 
-    private Manifest createManifest(UpperTree tree, long inputChecksum) {
-        Build build = leadership.getCatalog().requireBuild(buildId);
+    private Manifest createManifest(UpperTree tree, InputChecksum inputChecksum) {
+        Build build = leadership.getCatalog().requireBuild(key.id());
         Manifest manifest = Manifest.create(tree, build.subtreeRowLimit(), shards.listSummaries());
-        long inputRowCount = build.specification().rowCount();
-        if (manifest.getRowCount() != inputRowCount || manifest.getRowChecksum() != inputChecksum) {
-            throw new IllegalStateException(
-                    "the shards have " + manifest.getRowCount() + " rows with checksum " + manifest.getRowChecksum()
-                            + ", but the input has " + inputRowCount + " with checksum " + inputChecksum);
-        }
+        inputChecksum
+                .findMismatch(leadership.getCatalog().getInput(key.id()), manifest)
+                .ifPresent(mismatch -> {
+                    throw new IllegalStateException(mismatch);
+                });
         return manifest;
     }
 

@@ -2,13 +2,14 @@ package org.gngtree.cluster.build;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -21,7 +22,7 @@ final class Workspaces {
 
     private final NodeContext node;
     private final BlobStore store;
-    private final Map<Long, Entry> entries = new TreeMap<>();
+    private final Map<BuildKey, Entry> entries = new LinkedHashMap<>();
 
     Workspaces(NodeContext node, BlobStore store) {
         this.node = node;
@@ -37,12 +38,17 @@ final class Workspaces {
 
     <T> T useWorkspace(BuildJob job, Function<Workspace, T> action) {
         Catalog catalog = node.catalogClient().awaitRevision(job.revision());
-        if (!job.repair() && !catalog.isOwnerActive(job.buildId())) {
-            throw new ApiException(ErrorCode.CONFLICT, "build " + job.buildId() + " has ended");
+        if (!job.repair() && !catalog.isOwnerActive(job.key().id())) {
+            throw new ApiException(ErrorCode.CONFLICT, "build " + job.key().id() + " has ended");
+        }
+        if (!catalog.getBuildKey(job.key().id()).equals(job.key())) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "build " + job.key().id() + " has another input in the catalog of " + node.getName());
         }
         Entry entry;
         synchronized (this) {
-            entry = entries.computeIfAbsent(job.buildId(), id -> new Entry(new Workspace(node, store, catalog, id)));
+            entry = entries.computeIfAbsent(job.key(), key -> new Entry(new Workspace(node, store, catalog, key.id())));
             entry.userCount++;
             entry.isRepair |= job.repair();
         }
@@ -60,8 +66,8 @@ final class Workspaces {
         List<Workspace> discarded = new ArrayList<>();
         synchronized (this) {
             entries.entrySet()
-                    .removeIf(entry ->
-                            isExpired(entry.getKey(), entry.getValue()) && discarded.add(entry.getValue().workspace));
+                    .removeIf(entry -> isExpired(entry.getKey().id(), entry.getValue())
+                            && discarded.add(entry.getValue().workspace));
         }
         discarded.forEach(workspace -> workspace.getShuffleStore().deleteFiles());
     }

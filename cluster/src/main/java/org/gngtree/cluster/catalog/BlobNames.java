@@ -1,55 +1,50 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The file names of blobs: {@code <owner id>-<kind>-<suffix>}. */
+/**
+ * The file names of blobs: {@code <owner id>-<kind>-<index>-<content hash>}. With the hash, a name never stands for two
+ * different contents.
+ */
 public final class BlobNames {
-    private static final Pattern OWNED_NAME = Pattern.compile("\\d{1,18}-(chunk|labels|shard|manifest|checkpoint)-.*");
+    private static final Pattern OWNED_NAME = Pattern.compile(
+            Stream.of(BlobKind.values()).map(BlobKind::getInfix).collect(Collectors.joining("|", "\\d{1,18}(", ").*")));
 
     private BlobNames() {}
 
-    /** Includes a content hash, so that two uploads with the same index and different rows cannot collide. */
+    /** Returns the name of a chunk whose rows, numbered from 0, have the row checksum {@code contentHash}. */
     public static String getChunkName(long importId, int chunkIndex, long contentHash) {
-        return importId + "-chunk-" + chunkIndex + "-" + Long.toHexString(contentHash);
+        return getName(importId, BlobKind.CHUNK, chunkIndex, contentHash);
     }
 
     public static String getLabelsName(long importId, int chunkIndex, long contentHash) {
-        return importId + "-labels-" + chunkIndex + "-" + Long.toHexString(contentHash);
+        return getName(importId, BlobKind.LABELS, chunkIndex, contentHash);
     }
 
-    public static String getShardName(long buildId, int shardIndex) {
-        return buildId + "-shard-" + shardIndex;
+    static String getName(long ownerId, BlobKind kind, int index, long contentHash) {
+        return getPrefix(ownerId, kind, index) + "-" + Long.toHexString(contentHash);
     }
 
-    public static String getManifestName(long buildId) {
-        return buildId + "-manifest-0";
-    }
-
-    public static String getCheckpointName(long buildId, int levelCount) {
-        return buildId + "-checkpoint-" + levelCount;
+    static String getPrefix(long ownerId, BlobKind kind, int index) {
+        return ownerId + kind.getInfix() + index;
     }
 
     public static boolean isBlobName(String name) {
         return OWNED_NAME.matcher(name).matches();
     }
 
-    public static boolean isLabels(String name) {
-        return name.contains("-labels-");
-    }
-
-    public static boolean isShard(String name) {
-        return name.contains("-shard-");
-    }
-
-    public static boolean isManifest(String name) {
-        return name.contains("-manifest-");
-    }
-
     public static long getOwnerId(String name) {
         return Long.parseLong(name, 0, name.indexOf('-'), 10);
     }
 
-    public static int getShardIndex(String shardName) {
-        return Integer.parseInt(shardName.substring(shardName.lastIndexOf('-') + 1));
+    /** Returns the index of a chunk in its import, or of a shard in its version. */
+    public static int getIndex(String name) {
+        return Integer.parseInt(name.split("-", -1)[2]);
+    }
+
+    static long getContentHash(String name) {
+        return Long.parseUnsignedLong(name, name.lastIndexOf('-') + 1, name.length(), 16);
     }
 }

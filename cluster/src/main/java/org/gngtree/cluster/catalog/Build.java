@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import org.gngtree.api.BuildProfile;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A build from its submission on.
  *
  * @param subtreeRowLimit fixed when the build starts, so that every leader derives the same shards; 0 while queued
+ * @param contentHash see {@link BuildKey}; null while queued
  * @param checkpoint the newest stored upper tree
  * @param version set by the entry that publishes the tree; the build is reported as committed once nodes serve it
  */
@@ -22,29 +24,36 @@ public record Build(
         Specification specification,
         BuildState state,
         long subtreeRowLimit,
+        @Nullable Long contentHash,
         Progress progress,
         @Nullable Checkpoint checkpoint,
         @Nullable Version version,
         @Nullable Outcome outcome) {
 
+    /** The highest progress of a build that is not committed. */
+    private static final double MAX_UNCOMMITTED_PROGRESS = 0.999;
+
     boolean isProgressing() {
         return state == BuildState.RUNNING && progress.waitingReason() == null;
     }
 
-    Build withStart(long limit) {
-        return new Build(id, specification, BuildState.RUNNING, limit, progress, checkpoint, version, outcome);
+    Build withStart(long limit, @Nullable Long hash) {
+        return new Build(id, specification, BuildState.RUNNING, limit, hash, progress, checkpoint, version, outcome);
     }
 
     Build withProgress(Progress newProgress) {
-        return new Build(id, specification, state, subtreeRowLimit, newProgress, checkpoint, version, outcome);
+        return new Build(
+                id, specification, state, subtreeRowLimit, contentHash, newProgress, checkpoint, version, outcome);
     }
 
     Build withCheckpoint(Checkpoint newCheckpoint) {
-        return new Build(id, specification, state, subtreeRowLimit, progress, newCheckpoint, version, outcome);
+        return new Build(
+                id, specification, state, subtreeRowLimit, contentHash, progress, newCheckpoint, version, outcome);
     }
 
     Build withVersion(Version newVersion) {
-        return new Build(id, specification, state, subtreeRowLimit, progress, checkpoint, newVersion, outcome);
+        return new Build(
+                id, specification, state, subtreeRowLimit, contentHash, progress, checkpoint, newVersion, outcome);
     }
 
     Build withOutcome(BuildState finalState, Outcome newOutcome) {
@@ -53,7 +62,8 @@ public record Build(
                 finalState.name().toLowerCase(Locale.ROOT),
                 null,
                 progress.phaseSeconds());
-        return new Build(id, specification, finalState, subtreeRowLimit, finalProgress, null, version, newOutcome);
+        return new Build(
+                id, specification, finalState, subtreeRowLimit, contentHash, finalProgress, null, version, newOutcome);
     }
 
     /** Returns the public view of this build. */
@@ -105,7 +115,19 @@ public record Build(
 
     /** How far a build has come, and why it cannot proceed if it is waiting. */
     public record Progress(
-            double fraction, String phase, @Nullable String waitingReason, Map<String, Double> phaseSeconds) {}
+            double fraction, String phase, @Nullable String waitingReason, Map<String, Double> phaseSeconds) {
+        /** Returns {@code reported} with the high-water marks of both, since a new leader repeats work. */
+        public Progress advanceTo(Progress reported) {
+            Map<String, Double> maxSeconds = new LinkedHashMap<>(phaseSeconds);
+            reported.phaseSeconds.forEach((name, seconds) -> maxSeconds.merge(name, seconds, Math::max));
+            boolean isLaterPhase = BuildPhase.fromName(reported.phase).compareTo(BuildPhase.fromName(phase)) > 0;
+            return new Progress(
+                    Math.clamp(reported.fraction, fraction, MAX_UNCOMMITTED_PROGRESS),
+                    isLaterPhase ? reported.phase : phase,
+                    reported.waitingReason,
+                    maxSeconds);
+        }
+    }
 
     /** A stored upper tree with {@code levelCount} levels. */
     public record Checkpoint(int levelCount, Blob blob) {}

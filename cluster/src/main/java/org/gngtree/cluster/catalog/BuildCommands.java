@@ -10,12 +10,10 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.gng.TreeParameters;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that move a build through its life cycle. */
 public final class BuildCommands {
-    /** The highest progress of a build that is not committed. */
-    private static final double MAX_UNCOMMITTED_PROGRESS = 0.999;
-
     private static final int MAX_PARTITION_COUNT = 100_000;
 
     /** One task holds several copies of a leaf, and a leaf cannot be divided among tasks. */
@@ -102,33 +100,32 @@ public final class BuildCommands {
                     input.hasLabels(),
                     input.countRows(),
                     submitEpochMillis);
-            Build.Progress progress = new Build.Progress(0, "queued", null, Map.of());
+            Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
-            editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, progress, null, null, null));
+            editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, null, progress, null, null, null));
             return id;
         }
     }
 
     /** Starts a queued build. A later leader keeps the first {@code subtreeRowLimit}. */
-    public record StartBuild(long buildId, long subtreeRowLimit) implements Command {
+    public record StartBuild(
+            long buildId, long subtreeRowLimit, @Nullable Long contentHash) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = requireActiveBuild(editor, buildId);
             if (build.state() == BuildState.QUEUED) {
-                editor.putBuild(build.withStart(subtreeRowLimit));
+                editor.putBuild(build.withStart(subtreeRowLimit, contentHash));
             }
             return 0;
         }
     }
 
-    /** Records progress. The fraction keeps its high-water mark when a new leader repeats work. */
+    /** Records progress, which never goes backwards. */
     public record ReportProgress(long buildId, Build.Progress progress) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = requireActiveBuild(editor, buildId);
-            double fraction = Math.clamp(progress.fraction(), build.progress().fraction(), MAX_UNCOMMITTED_PROGRESS);
-            editor.putBuild(build.withProgress(
-                    new Build.Progress(fraction, progress.phase(), progress.waitingReason(), progress.phaseSeconds())));
+            editor.putBuild(build.withProgress(build.progress().advanceTo(progress)));
             return 0;
         }
     }

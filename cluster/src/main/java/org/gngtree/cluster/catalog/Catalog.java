@@ -5,13 +5,16 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.LongStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.core.kernel.Hashes;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -20,6 +23,7 @@ import org.pcollections.TreePMap;
  *
  * @param revision the number of commands applied
  * @param historyHash a hash of all applied commands, which exposes a replica from before a forced recovery
+ * @param leaderStarts the first position of each of the last {@link #MAX_LEADER_COUNT} leaders
  * @param lastId the highest id given to an import or a build; ids are never reused
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key
@@ -28,6 +32,7 @@ import org.pcollections.TreePMap;
 public record Catalog(
         long revision,
         long historyHash,
+        List<HistoryPosition> leaderStarts,
         long lastId,
         SortedMap<String, Member> members,
         SortedMap<String, Dataset> datasets,
@@ -37,9 +42,12 @@ public record Catalog(
         SortedMap<String, IdempotentResult> idempotentResults,
         SortedMap<String, Dataset.Tombstone> tombstones) {
 
+    static final int MAX_LEADER_COUNT = 1024;
+
     public static final Catalog EMPTY = new Catalog(
             0,
             0,
+            List.of(),
             0,
             TreePMap.empty(),
             TreePMap.empty(),
@@ -51,6 +59,8 @@ public record Catalog(
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
     public Catalog {
+        // Absent in a snapshot of format 2.
+        leaderStarts = Objects.requireNonNullElse(leaderStarts, List.of());
         members = TreePMap.fromSortedMap(members);
         datasets = TreePMap.fromSortedMap(datasets);
         imports = TreePMap.fromSortedMap(imports);
@@ -58,6 +68,25 @@ public record Catalog(
         blobs = TreePMap.fromSortedMap(blobs);
         idempotentResults = TreePMap.fromSortedMap(idempotentResults);
         tombstones = TreePMap.fromSortedMap(tombstones);
+    }
+
+    /** Returns the position of the last applied command. */
+    public HistoryPosition findPosition() {
+        return new HistoryPosition(
+                leaderStarts.isEmpty() ? 0 : leaderStarts.getLast().leaderId(), revision);
+    }
+
+    /** Returns whether the history of this catalog passes through {@code position}, or is too old there to tell. */
+    public boolean includesPosition(HistoryPosition position) {
+        long lastRevision = revision;
+        for (HistoryPosition start : leaderStarts.reversed()) {
+            if (start.leaderId() == position.leaderId()) {
+                return position.revision() <= lastRevision;
+            }
+            lastRevision = start.revision() - 1;
+        }
+        return position.revision() <= lastRevision
+                && (position.leaderId() == 0 || leaderStarts.size() == MAX_LEADER_COUNT);
     }
 
     public Dataset requireDataset(String name) {
@@ -99,6 +128,25 @@ public record Catalog(
         return requireFound(isComplete ? chunks : null, "the input of build " + buildId);
     }
 
+    public BuildKey getBuildKey(long buildId) {
+        return new BuildKey(
+                buildId, Objects.requireNonNullElse(requireBuild(buildId).contentHash(), 0L));
+    }
+
+    /** Returns a nonzero hash of all that determines the task outputs of a build: its rows, their ids and its parameters. */
+    public long computeContentHash(long buildId, long subtreeRowLimit) {
+        Build.Specification specification = requireBuild(buildId).specification();
+        LongStream parameters = LongStream.of(
+                requireDataset(specification.dataset()).dimension(),
+                specification.seed(),
+                specification.leafSize(),
+                specification.partitionCount(),
+                subtreeRowLimit);
+        LongStream input = getInput(buildId).stream()
+                .flatMapToLong(chunk -> LongStream.of(chunk.firstId(), chunk.rowCount(), chunk.getContentHash()));
+        return LongStream.concat(parameters, input).reduce(0, Hashes::combine) | 1;
+    }
+
     /** Returns the oldest unfinished build of each dataset: the progressing one, other running ones, then queued ones. */
     public List<Build> listEligibleBuilds() {
         Set<String> datasetNames = new HashSet<>();
@@ -119,7 +167,7 @@ public record Catalog(
         return listEligibleBuilds().stream().findFirst();
     }
 
-    /** Returns the one build that is running and not waiting. Maintenance yields to it. */
+    /** Returns the one build that is running and not waiting. */
     public Optional<Build> findProgressingBuild() {
         return findActiveBuild().filter(Build::isProgressing);
     }

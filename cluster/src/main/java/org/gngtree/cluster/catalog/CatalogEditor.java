@@ -40,10 +40,11 @@ public final class CatalogEditor {
         return base;
     }
 
-    Catalog toCatalog(long historyHash) {
+    Catalog toCatalog(long historyHash, long leaderId) {
         return new Catalog(
                 base.revision() + 1,
                 historyHash,
+                listLeaderStarts(leaderId),
                 lastId,
                 members,
                 datasets,
@@ -52,6 +53,16 @@ public final class CatalogEditor {
                 blobs,
                 idempotentResults,
                 tombstones);
+    }
+
+    private List<HistoryPosition> listLeaderStarts(long leaderId) {
+        List<HistoryPosition> starts = base.leaderStarts();
+        if (leaderId == base.findPosition().leaderId()) {
+            return starts;
+        }
+        return Stream.concat(starts.stream(), Stream.of(new HistoryPosition(leaderId, base.revision() + 1)))
+                .skip(starts.size() < Catalog.MAX_LEADER_COUNT ? 0 : 1)
+                .toList();
     }
 
     /** Returns a lower bound of the ids of future builds that exceeds the ids of all present ones. */
@@ -181,9 +192,10 @@ public final class CatalogEditor {
     }
 
     private void removeVersionBlobs(Version version) {
-        removeBlob(BlobNames.getManifestName(version.buildId()));
+        BuildKey key = base.getBuildKey(version.buildId());
+        removeBlob(key.getManifestName());
         for (int shardIndex = 0; shardIndex < version.shardCount(); shardIndex++) {
-            removeBlob(BlobNames.getShardName(version.buildId(), shardIndex));
+            removeBlob(key.getShardName(shardIndex));
         }
     }
 }

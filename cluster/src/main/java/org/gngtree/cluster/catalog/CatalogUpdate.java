@@ -10,24 +10,15 @@ public record CatalogUpdate(byte @Nullable [] snapshot, long baseRevision, List<
                 + entries.stream().mapToInt(entry -> entry.length).sum();
     }
 
-    /**
-     * Returns {@code current} advanced by this update.
-     *
-     * @param requested the catalog for which the update was requested; other updates may have been applied since
-     */
-    public Catalog applyTo(Catalog current, Catalog requested) {
-        if (snapshot != null) {
-            Catalog received = applyEntries(CatalogFormat.decodeValue(snapshot, Catalog.class));
-            boolean isUnchanged = current.historyHash() == requested.historyHash();
-            return isUnchanged || received.revision() > current.revision() ? received : current;
-        }
-        return applyEntries(current);
+    /** Returns the revision to which this update leads. */
+    public long findEndRevision() {
+        return baseRevision + entries.size();
     }
 
-    private Catalog applyEntries(Catalog current) {
-        Catalog result = current;
-        for (long index = current.revision() - baseRevision; index >= 0 && index < entries.size(); index++) {
-            byte[] bytes = entries.get((int) index);
+    /** Returns the result of this update, which was requested for the catalog {@code requested}. */
+    public Catalog applyTo(Catalog requested) {
+        Catalog result = snapshot == null ? requested : CatalogFormat.decodeValue(snapshot, Catalog.class);
+        for (byte[] bytes : entries) {
             result = LogEntry.fromBytes(bytes).applyTo(result, bytes).catalog();
         }
         return result;

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,12 @@ public record Chunk(
         long firstId,
         int rowCount,
         @Nullable String labelBlobName) {
+    /** Returns the row checksum that the import recorded, for which the rows are numbered from 0. */
+    @JsonIgnore
+    public long getContentHash() {
+        return BlobNames.getContentHash(blobName);
+    }
+
     /** Returns the names of the row file and the label file. */
     public List<String> listBlobNames() {
         return labelBlobName == null ? List.of(blobName) : List.of(blobName, labelBlobName);

@@ -21,13 +21,13 @@ public record Import(
 
     /** Returns the stored files of the same kind as {@code blobName}: rows or labels. */
     SortedMap<Integer, Part> selectParts(String blobName) {
-        return BlobNames.isLabels(blobName) ? labels : chunks;
+        return BlobKind.LABELS.matchesName(blobName) ? labels : chunks;
     }
 
     Import withPart(Part part) {
         SortedMap<Integer, Part> parts =
                 TreePMap.fromSortedMap(selectParts(part.blobName())).plus(part.index(), part);
-        return BlobNames.isLabels(part.blobName())
+        return BlobKind.LABELS.matchesName(part.blobName())
                 ? new Import(id, dataset, dimension, maxChunkRowCount, files, state, chunks, parts)
                 : new Import(id, dataset, dimension, maxChunkRowCount, files, state, parts, labels);
     }

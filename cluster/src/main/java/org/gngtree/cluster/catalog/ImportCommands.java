@@ -80,7 +80,9 @@ public final class ImportCommands {
                     throw new ApiException(
                             ErrorCode.CONFLICT,
                             "chunk " + chunk.index() + " of import " + importId + " is already stored with other "
-                                    + (BlobNames.isLabels(part.blobName()) ? "labels" : "rows or another file name"));
+                                    + (BlobKind.LABELS.matchesName(part.blobName())
+                                            ? "labels"
+                                            : "rows or another file name"));
                 }
             }
             editor.putImport(openImport);

@@ -1,14 +1,17 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of the replicated log.
  *
  * @param fencingTerm the term of the leader that issued the command; it has no effect if appended in another term
+ * @param leaderId see {@link HistoryPosition}; absent in format 2
  */
-public record LogEntry(long fencingTerm, Command command) {
+public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command command) {
     public byte[] toBytes() {
         return CatalogFormat.encodeValue(this);
     }
@@ -22,14 +25,16 @@ public record LogEntry(long fencingTerm, Command command) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes);
         long historyHash = catalog.historyHash() * 0x9E3779B97F4A7C15L + checksum.getValue();
+        long appenderId = Objects.requireNonNullElse(leaderId, 0L);
         try {
             CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
             long value = command.applyTo(editor);
             return new Transition(
-                    editor.toCatalog(historyHash), new CommandResult(catalog.revision() + 1, value, null, ""));
+                    editor.toCatalog(historyHash, appenderId),
+                    new CommandResult(catalog.revision() + 1, value, null, ""));
         } catch (ApiException error) {
             return new Transition(
-                    new CatalogEditor(catalog, fencingTerm).toCatalog(historyHash),
+                    new CatalogEditor(catalog, fencingTerm).toCatalog(historyHash, appenderId),
                     new CommandResult(catalog.revision() + 1, 0, error.getCode(), String.valueOf(error.getMessage())));
         }
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * This node's replica of the catalog, and its connection to the leader.
  *
  * <p>The replica holds committed state only, but may lag. It lives in memory, so a restarted node knows nothing until
- * a leader has answered it, and an old disk can never bring back an old catalog.
+ * a leader has answered it, and an old disk can never bring back an old catalog. It never moves to a history that
+ * lacks a revision which this node has applied, except after a forced recovery.
  */
 public final class CatalogClient {
     /** Covers the detection of a silent leader and an election. */
@@ -41,6 +42,7 @@ public final class CatalogClient {
     private final Scheduler scheduler;
     private final Tasks tasks;
     private final Rpc rpc;
+    private final HistoryMarker historyMarker;
     /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
     private final SharedAction sharedSync = new SharedAction(this::synchronizeWithHeartbeat);
 
@@ -53,7 +55,8 @@ public final class CatalogClient {
     private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
     private volatile String preferredAddress;
 
-    public CatalogClient(List<String> coordinatorAddresses, Scheduler scheduler, Rpc rpc) {
+    public CatalogClient(List<String> coordinatorAddresses, Scheduler scheduler, Rpc rpc, HistoryMarker historyMarker) {
+        this.historyMarker = historyMarker;
         this.configuredAddresses = coordinatorAddresses;
         this.scheduler = scheduler;
         this.tasks = new Tasks(scheduler);
@@ -163,7 +166,7 @@ public final class CatalogClient {
                 preferredAddress = address;
                 return reply;
             } catch (ApiException error) {
-                if (!error.getCode().isRetryable()) {
+                if (!error.getCode().isRetryable() || error.getCode() == ErrorCode.RECOVERY_REQUIRED) {
                     throw error;
                 }
                 List<String> addresses = listCoordinatorAddresses();
@@ -200,16 +203,38 @@ public final class CatalogClient {
         Set<String> stragglers = new TreeSet<>(unreportedStragglers);
         unreportedStragglers.removeAll(stragglers);
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
-                requested.revision(), requested.historyHash(), linearizable, heartbeat, stragglers);
+                requested.revision(),
+                requested.historyHash(),
+                historyMarker.getHistory(),
+                linearizable,
+                heartbeat,
+                stragglers);
         LeaderMethods.SyncReply reply = requestUpdate(request);
         synchronized (this) {
-            catalog = reply.update().applyTo(catalog, requested);
+            applyUpdate(reply, requested);
             silentNodes = reply.silentNodes();
             slowNodes = reply.slowNodes();
             lastSyncNanoTime = scheduler.getNanoTime();
             isSynchronized = isSynchronized || linearizable;
             return catalog;
         }
+    }
+
+    /** Replies can overtake each other, so other updates may have been applied since {@code requested}. */
+    private void applyUpdate(LeaderMethods.SyncReply reply, Catalog requested) {
+        AppliedHistory applied = historyMarker.getHistory();
+        if (reply.epoch() == applied.epoch() && reply.update().findEndRevision() <= catalog.revision()) {
+            return;
+        }
+        Catalog updated = reply.update().applyTo(requested);
+        if (!applied.permitsCatalog(reply.epoch(), updated)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the catalog of the leader lacks revision "
+                            + applied.position().revision() + " of epoch " + applied.epoch());
+        }
+        catalog = updated;
+        historyMarker.setHistory(new AppliedHistory(reply.epoch(), updated.findPosition()));
     }
 
     /** Includes the registered addresses, so that a replaced coordinator is found without a configuration change. */

@@ -37,6 +37,7 @@ public final class LeaderMethods {
     public record SyncRequest(
             long revision,
             long historyHash,
+            AppliedHistory applied,
             boolean linearizable,
             @Nullable Heartbeat heartbeat,
             Set<String> stragglers) {}
@@ -44,10 +45,15 @@ public final class LeaderMethods {
     /**
      * The changes, the nodes without a recent heartbeat, and the workers that were recently far slower than others.
      *
+     * @param epoch the epoch of the leader
      * @param transferId the argument for {@link #CONFIRM_RECEIPT} if the update is large
      */
     public record SyncReply(
-            CatalogUpdate update, @Nullable Long transferId, Set<String> silentNodes, Set<String> slowNodes) {}
+            CatalogUpdate update,
+            long epoch,
+            @Nullable Long transferId,
+            Set<String> silentNodes,
+            Set<String> slowNodes) {}
 
     /** Asks the leader to commit a command. */
     public record SubmitRequest(Command command) {}

@@ -24,34 +24,56 @@ import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
 
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeContext node;
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
     private final long term;
+    private final long epoch;
+    private final long leaderId;
     private final FailureDetector failureDetector;
     private final UpdateThrottle updateThrottle;
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
+    private volatile @Nullable String historyLoss;
 
     public Leadership(NodeContext node, ReplicatedLog log, CatalogStateMachine stateMachine, long term) {
         this.node = node;
         this.log = log;
         this.stateMachine = stateMachine;
         this.term = term;
+        this.epoch = term / ReplicatedLog.TERMS_PER_EPOCH;
+        this.leaderId = node.scheduler().getRandomLong() | 1;
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         this.updateThrottle = new UpdateThrottle(node.scheduler());
     }
 
     public boolean isCurrent() {
-        return log.getLeaderTerm().equals(OptionalLong.of(term));
+        return !hasLostHistory() && log.getLeaderTerm().equals(OptionalLong.of(term));
+    }
+
+    /** Returns whether a node has proved that the log lacks committed commands, which ends the leadership for good. */
+    public boolean hasLostHistory() {
+        return historyLoss != null;
+    }
+
+    /** Throws if {@link #hasLostHistory}. */
+    public void checkHistoryIntact() {
+        String message = historyLoss;
+        if (message != null) {
+            throw new ApiException(ErrorCode.RECOVERY_REQUIRED, message);
+        }
     }
 
     /** Returns the committed catalog. */
@@ -74,7 +96,8 @@ public final class Leadership {
 
     /** Appends {@code command} within this term and returns its result, which may be a rejection. */
     public CommandResult appendCommand(Command command) {
-        byte[] reply = awaitLog(log.appendCommand(new LogEntry(term, command).toBytes()));
+        checkHistoryIntact();
+        byte[] reply = awaitLog(log.appendCommand(new LogEntry(term, leaderId, command).toBytes()));
         CommandResult result = CommandResult.CODEC.decoder().apply(reply);
         if (result.errorCode() == ErrorCode.UNAVAILABLE) {
             throw new ApiException(ErrorCode.UNAVAILABLE, result.errorMessage());
@@ -89,20 +112,34 @@ public final class Leadership {
             failureDetector.recordHeartbeat(heartbeat, node.scheduler().getNanoTime());
         }
         // A sender that is ahead has heard from a newer leader, unless the barrier proves that there is none.
-        if (request.linearizable() || request.revision() > getCatalog().revision()) {
+        if (request.linearizable() || !request.applied().permitsCatalog(epoch, getCatalog())) {
             awaitLog(log.awaitReadBarrier());
+            checkAppliedHistory(request.applied());
         }
         CatalogUpdate update = stateMachine.createUpdate(request.revision(), request.historyHash());
         Long transferId = updateThrottle.beginTransfer(update.countBytes());
         Set<String> silentNodes = failureDetector.getSilentNodes();
         return new LeaderMethods.SyncReply(
                 update,
+                epoch,
                 transferId,
                 silentNodes,
                 slowNodeDetector.addReports(
                         request.stragglers(),
                         node.scheduler().getNanoTime(),
                         getCatalog().members().size() - silentNodes.size()));
+    }
+
+    private void checkAppliedHistory(AppliedHistory applied) {
+        if (!hasLostHistory() && !applied.permitsCatalog(epoch, getCatalog())) {
+            historyLoss = "the coordinators have lost committed commands: a node has applied revision "
+                    + applied.position().revision() + " of epoch " + applied.epoch() + ", which their log of epoch "
+                    + epoch
+                    + " lacks; restart them with their latest data directories, or accept the loss with 'gngtree coordinator"
+                    + " --force-recovery', repeated until the epoch exceeds " + applied.epoch();
+            LOG.error("{} stops leading, because {}", node.getName(), historyLoss);
+        }
+        checkHistoryIntact();
     }
 
     /** Records that the update with {@code transferId} has arrived, which lets the next one start. */

@@ -22,7 +22,8 @@ public record NodeContext(
         Scheduler scheduler = runtime.scheduler();
         Tasks tasks = new Tasks(scheduler);
         Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks);
-        CatalogClient catalogClient = new CatalogClient(settings.coordinatorAddresses(), scheduler, rpc);
+        CatalogClient catalogClient = new CatalogClient(
+                settings.coordinatorAddresses(), scheduler, rpc, new HistoryMarker(runtime.disk(), scheduler));
         return new NodeContext(
                 self, settings, scheduler, tasks, rpc, catalogClient, new Peers(scheduler, rpc, catalogClient));
     }

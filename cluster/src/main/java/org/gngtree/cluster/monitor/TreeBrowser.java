@@ -11,7 +11,6 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
@@ -81,7 +80,7 @@ public final class TreeBrowser {
                 .boxed()
                 .toList()
                 .indexOf(label);
-        Blob blob = catalog.requireBlob(BlobNames.getShardName(version.buildId(), shard));
+        Blob blob = catalog.requireBlob(catalog.getBuildKey(version.buildId()).getShardName(shard));
         return callReplica(new SubtreeRequest(version.number(), blob, shard, subtreeIndex, childIndexes, depth));
     }
 

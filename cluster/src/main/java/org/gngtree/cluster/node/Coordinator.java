@@ -87,6 +87,9 @@ final class Coordinator {
 
     private Leadership requireLeadership() {
         Leadership current = lastLeadership;
+        if (current != null) {
+            current.checkHistoryIntact();
+        }
         if (current == null || !current.isCurrent()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " is not the leader");
         }
@@ -95,7 +98,8 @@ final class Coordinator {
 
     private void startNewTerm() {
         OptionalLong leaderTerm = log.getLeaderTerm();
-        if (leaderTerm.isEmpty() || isLeader()) {
+        Leadership previous = lastLeadership;
+        if (leaderTerm.isEmpty() || (previous != null && (previous.isCurrent() || previous.hasLostHistory()))) {
             return;
         }
         LOG.info("{} is the leader in term {}", node.getName(), leaderTerm.getAsLong());

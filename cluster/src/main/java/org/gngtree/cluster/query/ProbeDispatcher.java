@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryPlan;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -33,17 +33,17 @@ final class ProbeDispatcher {
     private final NodeContext node;
     private final SearchRoutes routes;
     private final Catalog catalog;
-    private final long buildId;
+    private final BuildKey build;
     private final Deadline deadline;
     private final List<Explanation.Step> steps = new ArrayList<>();
     private int callCount;
     private long maxWorkerNanos;
 
-    ProbeDispatcher(NodeContext node, SearchRoutes routes, Catalog catalog, long buildId, Deadline deadline) {
+    ProbeDispatcher(NodeContext node, SearchRoutes routes, Catalog catalog, BuildKey build, Deadline deadline) {
         this.node = node;
         this.routes = routes;
         this.catalog = catalog;
-        this.buildId = buildId;
+        this.build = build;
         this.deadline = deadline;
     }
 
@@ -161,9 +161,7 @@ final class ProbeDispatcher {
 
     private List<String> orderReplicas(Target target) {
         return routes.orderReplicas(
-                catalog.requireBlob(BlobNames.getShardName(buildId, target.shard))
-                        .replicas(),
-                target.replicaIndex);
+                catalog.requireBlob(build.getShardName(target.shard)).replicas(), target.replicaIndex);
     }
 
     /** Returns an empty name for a shard without replicas, whose search then fails with its own message. */
@@ -195,7 +193,7 @@ final class ProbeDispatcher {
             }
         }
         callCount++;
-        return sender.apply(new SearchRequest(buildId, deadline.getRemainingNanos(), sentProbes))
+        return sender.apply(new SearchRequest(build, deadline.getRemainingNanos(), sentProbes))
                 .thenApply(reply -> {
                     List<Part> parts = new ArrayList<>();
                     for (int index = 0; index < sentProbes.size(); index++) {

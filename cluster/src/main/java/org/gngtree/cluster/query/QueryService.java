@@ -14,6 +14,7 @@ import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.StoredRow;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.label.LabelLookup;
@@ -96,11 +97,11 @@ public final class QueryService {
             PinnedVersion pinned = findLocalVersion(dataset, first)
                     .orElseGet(() -> deadline.runInTime(() -> pinVersion(dataset, first)));
             checkDimensions(pinned, dataset, queries);
-            long buildId = pinned.version().buildId();
+            BuildKey build = pinned.catalog().getBuildKey(pinned.version().buildId());
             ManifestCache.LoadedManifest loaded = manifests
-                    .findManifest(pinned.catalog(), buildId)
-                    .orElseGet(() -> deadline.runInTime(() -> manifests.getManifest(pinned.catalog(), buildId)));
-            ProbeDispatcher dispatcher = new ProbeDispatcher(node, routes, pinned.catalog(), buildId, deadline);
+                    .findManifest(build)
+                    .orElseGet(() -> deadline.runInTime(() -> manifests.getManifest(pinned.catalog(), build.id())));
+            ProbeDispatcher dispatcher = new ProbeDispatcher(node, routes, pinned.catalog(), build, deadline);
             List<QueryProgress> results = new IndexSearch(
                             node.scheduler(),
                             deadline,

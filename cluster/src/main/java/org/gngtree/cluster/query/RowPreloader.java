@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
@@ -42,7 +42,7 @@ final class RowPreloader {
     void preloadRows() {
 
         List<String> names = store.listIntactNames().stream()
-                .filter(name -> BlobNames.isShard(name) && roles.isPreferred(name))
+                .filter(name -> BlobKind.SHARD.matchesName(name) && roles.isPreferred(name))
                 .sorted(Comparator.comparing(name -> !roles.isPublished(name)))
                 .toList();
         fileSizes.keySet().retainAll(names);

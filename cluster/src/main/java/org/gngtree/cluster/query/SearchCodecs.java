@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -12,7 +13,7 @@ import org.gngtree.core.search.SearchResult;
 
 /** The binary form of search messages, which are the most frequent ones in a cluster. */
 public final class SearchCodecs {
-    /** Layout: int64 build id, int64 timeout, then per probe: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Layout: int64 build id, int64 content hash, int64 timeout, then per probe: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
     /** Layout: int64 worker time, then per probe: the counts, then the hits, which are empty if the probe was cancelled. */
@@ -27,8 +28,10 @@ public final class SearchCodecs {
             fields.add(encodeShards(probe.shards()));
         }
         ByteBuffer buffer =
-                Codec.allocateBulk(2 * Long.BYTES + request.probes().size() * (Double.BYTES + 1) + sumSizes(fields));
-        buffer.putLong(request.buildId()).putLong(request.timeoutNanos());
+                Codec.allocateBulk(3 * Long.BYTES + request.probes().size() * (Double.BYTES + 1) + sumSizes(fields));
+        buffer.putLong(request.build().id())
+                .putLong(request.build().contentHash())
+                .putLong(request.timeoutNanos());
         for (int index = 0; index < request.probes().size(); index++) {
             Probe probe = request.probes().get(index);
             buffer.putDouble(probe.bound()).put((byte) probe.replicaIndex());
@@ -40,7 +43,7 @@ public final class SearchCodecs {
 
     private static SearchRequest decodeRequest(byte[] bytes) {
         ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
-        long buildId = buffer.getLong();
+        BuildKey build = new BuildKey(buffer.getLong(), buffer.getLong());
         long timeoutNanos = buffer.getLong();
         List<Probe> probes = new ArrayList<>();
         while (buffer.hasRemaining()) {
@@ -49,7 +52,7 @@ public final class SearchCodecs {
             probes.add(
                     new Probe(Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(buildId, timeoutNanos, probes);
+        return new SearchRequest(build, timeoutNanos, probes);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */

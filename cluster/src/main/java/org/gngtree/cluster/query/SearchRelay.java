@@ -6,7 +6,7 @@ import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -47,7 +47,7 @@ final class SearchRelay {
         try (Deadline deadline =
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
             ProbeDispatcher dispatcher =
-                    new ProbeDispatcher(node, routes, findCatalog(request.buildId()), request.buildId(), deadline);
+                    new ProbeDispatcher(node, routes, findCatalog(request.build()), request.build(), deadline);
             dispatcher.runProbes(
                     "relay",
                     request.probes(),
@@ -60,12 +60,12 @@ final class SearchRelay {
     }
 
     /** The sender can learn of a new version a moment before this node does, or of its removal a moment later. */
-    private Catalog findCatalog(long buildId) {
+    private Catalog findCatalog(BuildKey build) {
         return node.catalogClient().lookUp(catalog -> {
-            if (!catalog.blobs().containsKey(BlobNames.getManifestName(buildId))) {
+            if (!catalog.blobs().containsKey(build.getManifestName())) {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE,
-                        "the version of build " + buildId + " is not retained on " + node.getName());
+                        "the version of build " + build.id() + " is not retained on " + node.getName());
             }
             return catalog;
         });

@@ -1,10 +1,11 @@
 package org.gngtree.cluster.query;
 
 import java.util.List;
+import org.gngtree.cluster.catalog.BuildKey;
 
 /**
  * All probes of one request for one worker or relay.
  *
  * @param timeoutNanos how long the sender still waits; the worker then cancels the probes
  */
-record SearchRequest(long buildId, long timeoutNanos, List<Probe> probes) {}
+record SearchRequest(BuildKey build, long timeoutNanos, List<Probe> probes) {}

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -110,11 +109,10 @@ public final class SearchService {
         }
         List<String> names = new ArrayList<>();
         for (int index = allShards.nextSetBit(0); index >= 0; index = allShards.nextSetBit(index + 1)) {
-            names.add(BlobNames.getShardName(request.buildId(), index));
+            names.add(request.build().getShardName(index));
         }
         return shards.startWithShards(names, open -> {
-                    Optional<ManifestCache.LoadedManifest> manifest =
-                            manifests.findManifest(node.getCatalog(), request.buildId());
+                    Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
                     List<SearchTask> tasks = new ArrayList<>();
                     for (Probe probe : request.probes()) {
                         Predicate<SearchCounts> shouldCancel = probe.query() instanceof Query.Knn

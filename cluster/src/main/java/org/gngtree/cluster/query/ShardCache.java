@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -114,7 +114,7 @@ public final class ShardCache {
     /** Opens the shards that are about to be searched, and closes the others once they are idle. */
     void maintainShards() {
         SortedSet<String> expectedNames = store.listIntactNames();
-        expectedNames.removeIf(name -> !BlobNames.isShard(name) || !roles.isCurrent(name));
+        expectedNames.removeIf(name -> !BlobKind.SHARD.matchesName(name) || !roles.isCurrent(name));
         for (Entry entry : listEntries()) {
             boolean isObsolete =
                     !expectedNames.contains(entry.name) && node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);

@@ -1,13 +1,13 @@
 package org.gngtree.cluster.storage;
 
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ChunkFile;
-import org.gngtree.core.shard.RowChecksum;
 
 /** Reads the rows of a local chunk in blocks that reuse one buffer. It is valid only inside {@link #readChunk}. */
 public final class ChunkReader {
@@ -61,11 +61,11 @@ public final class ChunkReader {
         }
     }
 
-    /** Returns the {@link RowChecksum} of {@code rowCount} rows from {@code firstRow}. */
-    public long sumRows(int firstRow, int rowCount) throws IOException {
-        AtomicLong sum = new AtomicLong();
-        forEachBlock(firstRow, rowCount, block -> sum.addAndGet(RowChecksum.sumRows(block)));
-        return sum.get();
+    /** Like {@link #forEachBlock}, and returns the checksums of the rows. */
+    public InputChecksum sumRows(int firstRow, int rowCount, Consumer<RowBlock> consumer) throws IOException {
+        List<InputChecksum> checksums = new ArrayList<>();
+        forEachBlock(firstRow, rowCount, consumer.andThen(block -> checksums.add(InputChecksum.sumRows(chunk, block))));
+        return checksums.stream().reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
 
     /** Work on one chunk. */

@@ -4,11 +4,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
@@ -38,7 +39,7 @@ public final class ManifestCache {
     private final NodeContext node;
     private final BlobStore store;
     private final BlobTransfer transfer;
-    private final Memoizer<ManifestKey, LoadedManifest> manifests = new Memoizer<>();
+    private final Memoizer<String, LoadedManifest> manifests = new Memoizer<>();
     private final Memoizer<PieceRequest, ByteBuffer> forwardedPieces = new Memoizer<>();
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
@@ -50,18 +51,17 @@ public final class ManifestCache {
 
     /** Returns the manifest of a version that {@code catalog} retains. */
     public LoadedManifest getManifest(Catalog catalog, long buildId) {
-        return loadManifest(catalog.requireBlob(BlobNames.getManifestName(buildId)));
+        return loadManifest(catalog.requireBlob(catalog.getBuildKey(buildId).getManifestName()));
     }
 
-    /** Returns the same manifest as {@link #getManifest} if it is already loaded. Does not block. */
-    public Optional<LoadedManifest> findManifest(Catalog catalog, long buildId) {
-        return Optional.ofNullable(catalog.blobs().get(BlobNames.getManifestName(buildId)))
-                .flatMap(blob -> manifests.findValue(new ManifestKey(buildId, blob.checksum())));
+    /** Returns the manifest of {@code build} if it is already loaded. Does not block. */
+    public Optional<LoadedManifest> findManifest(BuildKey build) {
+        return manifests.findValue(build.getManifestName());
     }
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
-        return manifests.getValue(new ManifestKey(BlobNames.getOwnerId(blob.name()), blob.checksum()), () -> {
+        return manifests.getValue(blob.name(), () -> {
             byte[] bytes = fetchBytes(blob);
             return node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> {
                 Manifest manifest = Manifest.fromBytes(bytes);
@@ -72,10 +72,10 @@ public final class ManifestCache {
 
     /** Drops the manifests of builds that are neither retained nor running. */
     public void evictManifests(Catalog catalog) {
-        LongPredicate isObsolete = buildId ->
-                !catalog.isOwnerActive(buildId) && !catalog.blobs().containsKey(BlobNames.getManifestName(buildId));
-        manifests.removeKeys(key -> isObsolete.test(key.buildId()));
-        forwardedPieces.removeKeys(request -> isObsolete.test(request.getOwnerId()));
+        Predicate<String> isObsolete = name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name))
+                && !catalog.blobs().containsKey(name);
+        manifests.removeKeys(isObsolete);
+        forwardedPieces.removeKeys(request -> isObsolete.test(request.blob().name()));
     }
 
     /** Returns {@code blob} with every member as a possible source, after its replicas. */
@@ -134,9 +134,6 @@ public final class ManifestCache {
 
     /** A manifest with its router. */
     public record LoadedManifest(Manifest manifest, ShardRouter router) {}
-
-    /** Includes the checksum, because a forced recovery that loses log entries reuses their build ids. */
-    private record ManifestKey(long buildId, int checksum) {}
 
     private record PieceRequest(Blob blob, long position, int length) implements TrafficMeter.Metered {
         @Override

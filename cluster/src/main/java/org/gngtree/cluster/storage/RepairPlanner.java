@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.Leadership;
@@ -15,7 +15,7 @@ import org.gngtree.cluster.membership.Leadership;
  *
  * <p>A worker is added when the viable replicas are too few. A worker is dropped only once enough others have
  * confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
- * the copies on workers that were dropped or removed earlier become replicas again.
+ * the copies on workers that were dropped or removed earlier become replicas again. Repair does not wait for builds.
  */
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
@@ -34,10 +34,9 @@ public final class RepairPlanner {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
-        boolean yieldsToBuild = catalog.findProgressingBuild().isPresent();
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
         for (Blob blob : catalog.blobs().values()) {
-            List<String> replicas = planReplicas(health, placement, blob, yieldsToBuild);
+            List<String> replicas = planReplicas(health, placement, blob);
             if (!replicas.equals(blob.replicas())) {
                 changes.add(new MemberCommands.ChangeReplicas.Change(blob.name(), blob.replicas(), replicas));
                 if (changes.size() == MAX_CHANGE_COUNT) {
@@ -50,7 +49,7 @@ public final class RepairPlanner {
         }
     }
 
-    private List<String> planReplicas(ReplicaHealth health, Placement placement, Blob blob, boolean yieldsToBuild) {
+    private List<String> planReplicas(ReplicaHealth health, Placement placement, Blob blob) {
         List<String> confirmed = health.listConfirmedReplicas(blob);
         int confirmedCount = confirmed.size();
         confirmed.removeIf(worker -> !health.acceptsData(worker));
@@ -61,8 +60,8 @@ public final class RepairPlanner {
         if (!adopted.isEmpty()) {
             return Stream.concat(blob.replicas().stream(), adopted.stream()).toList();
         }
-        boolean isRebuildable = BlobNames.isShard(blob.name()) || BlobNames.isManifest(blob.name());
-        if ((yieldsToBuild && confirmedCount > 1) || (!isRebuildable && confirmedCount == 0)) {
+        if (confirmedCount == 0
+                && BlobKind.fromName(blob.name()).getReplication() == BlobKind.Replication.IRREPLACEABLE) {
             return blob.replicas();
         }
         return addMissingReplicas(health, placement, blob);

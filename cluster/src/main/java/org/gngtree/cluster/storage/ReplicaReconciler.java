@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
@@ -126,17 +127,14 @@ public final class ReplicaReconciler {
         Blob blob = catalog.blobs().get(name);
         return catalog.isOwnerActive(BlobNames.getOwnerId(name))
                 || (blob != null
-                        && (BlobNames.isManifest(name)
+                        && (isBroadcast(name)
                                 || blob.replicas().isEmpty()
                                 || blob.replicas().contains(node.getName())));
     }
 
     private boolean isUnlistedCopy(Catalog catalog, String name) {
         Blob blob = catalog.blobs().get(name);
-        return blob != null
-                && !BlobNames.isManifest(name)
-                && !blob.replicas().contains(node.getName())
-                && store.hasBlob(blob);
+        return blob != null && !isBroadcast(name) && !blob.replicas().contains(node.getName()) && store.hasBlob(blob);
     }
 
     private static boolean wasNeverPublished(Catalog catalog, String name) {
@@ -168,14 +166,21 @@ public final class ReplicaReconciler {
             if (blob == null || store.hasBlob(blob) || !blob.replicas().contains(node.getName())) {
                 return false;
             }
-            Blob sources = BlobNames.isManifest(name) ? manifests.withAllSources(blob) : blob;
+            Blob sources = isBroadcast(name) ? manifests.withAllSources(blob) : blob;
             return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(sources));
         });
     }
 
+    private static boolean isBroadcast(String name) {
+        return BlobKind.fromName(name).getReplication() == BlobKind.Replication.BROADCAST;
+    }
+
+    /** A pass yields to builds for one scrub interval at most, since the build queue may never be empty. */
     private void scrubBlobs() {
+        long startNanoTime = node.scheduler().getNanoTime();
         for (Blob blob : listAssignedBlobs(node.getCatalog())) {
-            while (node.getCatalog().findProgressingBuild().isPresent()) {
+            while (node.getCatalog().findProgressingBuild().isPresent()
+                    && !node.tasks().hasElapsed(startNanoTime, node.settings().scrubInterval())) {
                 node.tasks().sleep(INTERVAL);
             }
             if (store.hasBlob(blob)) {

@@ -13,7 +13,9 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
@@ -26,6 +28,7 @@ import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardVerifier;
@@ -40,8 +43,8 @@ public final class VersionVerifier {
             "verify.files", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, BlobList.class, StringList.class);
     private static final RpcMethod<ShardRequest, StringList> CHECK_SHARDS = RpcMethod.define(
             "verify.shards", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, ShardRequest.class, StringList.class);
-    private static final RpcMethod<InputRequest, Long> SUM_INPUT = RpcMethod.define(
-            "verify.input", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, InputRequest.class, Long.class);
+    private static final RpcMethod<InputRequest, InputChecksum> SUM_INPUT = RpcMethod.define(
+            "verify.input", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, InputRequest.class, InputChecksum.class);
     private static final HedgePolicy STRAGGLER_POLICY =
             new HedgePolicy(Duration.ofSeconds(30), 5, RpcMethod.LONG_TIMEOUT);
     private static final int MAX_PROBLEM_COUNT = 100;
@@ -64,11 +67,12 @@ public final class VersionVerifier {
         Catalog catalog = node.catalogClient().readLatest();
         Dataset dataset = catalog.requireDataset(datasetName);
         Version version = dataset.requireVersion(number);
-        Blob manifestBlob = catalog.requireBlob(BlobNames.getManifestName(version.buildId()));
+        BuildKey key = catalog.getBuildKey(version.buildId());
+        Blob manifestBlob = catalog.requireBlob(key.getManifestName());
         Manifest manifest = manifests.loadManifest(manifestBlob).manifest();
         List<Chunk> input = catalog.getInput(version.buildId());
         List<String> shardNames = IntStream.range(0, version.shardCount())
-                .mapToObj(index -> BlobNames.getShardName(version.buildId(), index))
+                .mapToObj(index -> key.getShardName(index))
                 .toList();
         List<Blob> blobs = Stream.of(
                         List.of(manifestBlob.name()),
@@ -98,12 +102,9 @@ public final class VersionVerifier {
                             (worker, names) ->
                                     node.peers().callNode(worker, CHECK_SHARDS, new ShardRequest(manifestBlob, names)))
                     .streamReplies(shardNames, reply -> problems.addAll(reply.values()));
-            long inputChecksum = sumInput(input, dataset.dimension(), replicaFunction);
-            long inputRowCount = input.stream().mapToLong(Chunk::rowCount).sum();
-            if (inputRowCount != manifest.getRowCount() || inputChecksum != manifest.getRowChecksum()) {
-                problems.add("the " + manifest.getRowCount() + " rows of the leaves differ from the " + inputRowCount
-                        + " input rows");
-            }
+            sumInput(input, dataset.dimension(), replicaFunction)
+                    .findMismatch(input, manifest)
+                    .ifPresent(problems::add);
         }
         if (!manifest.getTreeDigest().equals(version.treeDigest())) {
             problems.add("the tree has digest " + manifest.getTreeDigest() + ", but the catalog records "
@@ -147,7 +148,7 @@ public final class VersionVerifier {
         }));
         // The later steps read shards and chunks again, and fail by themselves if no replica is reachable.
         usableReplicas.forEach((name, replicas) -> {
-            if (BlobNames.isLabels(name)
+            if (BlobKind.LABELS.matchesName(name)
                     && !replicas.isEmpty()
                     && replicas.stream().noneMatch(replies::containsKey)) {
                 throw new ApiException(
@@ -158,13 +159,13 @@ public final class VersionVerifier {
         return usableReplicas;
     }
 
-    private long sumInput(List<Chunk> input, int dimension, Function<String, List<String>> replicaFunction) {
-        Scatter<Chunk, Long> scatter = new Scatter<>(
+    private InputChecksum sumInput(List<Chunk> input, int dimension, Function<String, List<String>> replicaFunction) {
+        Scatter<Chunk, InputChecksum> scatter = new Scatter<>(
                 node.scheduler(),
                 STRAGGLER_POLICY,
                 chunk -> replicaFunction.apply(chunk.blobName()),
                 (worker, chunks) -> node.peers().callNode(worker, SUM_INPUT, new InputRequest(chunks, dimension)));
-        return scatter.collectReplies(input).stream().mapToLong(Long::longValue).sum();
+        return scatter.collectReplies(input).stream().reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
 
     private StringList checkLocalFiles(BlobList request) {
@@ -179,7 +180,7 @@ public final class VersionVerifier {
             List<String> problems = store.streamBlob(
                     name,
                     Scheduler.WorkClass.BACKGROUND,
-                    source -> ShardVerifier.verify(manifest, BlobNames.getShardIndex(name), source, name));
+                    source -> ShardVerifier.verify(manifest, BlobNames.getIndex(name), source, name));
             // Damage since the first pass concerns this replica only, so the caller must try another one.
             if (!problems.isEmpty()
                     && !store.checkBlob(
@@ -191,17 +192,19 @@ public final class VersionVerifier {
         }));
     }
 
-    private long sumLocalInput(InputRequest request) {
+    private InputChecksum sumLocalInput(InputRequest request) {
         return node
                 .tasks()
                 .mapParallel(
                         request.chunks(),
                         node.scheduler().getCoreCount(),
                         chunk -> ChunkReader.readChunk(
-                                store, chunk, request.dimension(), reader -> reader.sumRows(0, chunk.rowCount())))
+                                store,
+                                chunk,
+                                request.dimension(),
+                                reader -> reader.sumRows(0, chunk.rowCount(), _ -> {})))
                 .stream()
-                .mapToLong(Long::longValue)
-                .sum();
+                .reduce(InputChecksum.EMPTY, InputChecksum::addChecksum);
     }
 
     private <I, R> List<R> collectInParallel(List<I> inputs, Function<I, List<R>> function) {

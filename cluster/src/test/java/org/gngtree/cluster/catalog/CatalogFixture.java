@@ -23,7 +23,7 @@ final class CatalogFixture {
     long applyCommand(Command command) {
         return CommandResult.CODEC
                 .decoder()
-                .apply(stateMachine.applyCommand(1, new LogEntry(1, command).toBytes()))
+                .apply(stateMachine.applyCommand(1, new LogEntry(1, 1L, command).toBytes()))
                 .requireValue();
     }
 
@@ -55,7 +55,7 @@ final class CatalogFixture {
 
     void publishBuild(long buildId) {
         applyCommand(new BuildCommands.PublishVersion(
-                buildId, "digest", createBlob(BlobNames.getManifestName(buildId)), List.of()));
+                buildId, "digest", createBlob(new BuildKey(buildId, 0).getManifestName()), List.of()));
         finishBuild(buildId, BuildState.COMMITTED);
     }
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which format versions are written and read. Release 0.1.0 reads version 2 only. */
 class CatalogFormatTest {
-    private static final LogEntry ENTRY = new LogEntry(1, new ImportCommands.AbortImport(7));
+    private static final LogEntry ENTRY = new LogEntry(1, null, new ImportCommands.AbortImport(7));
 
     @Test
     void writesVersion3() {

@@ -69,7 +69,7 @@ class CatalogTest {
     void ignoresACommandThatIsAppendedInAnotherTerm() {
         Catalog before = getCatalog();
         byte[] reply = stateMachine.applyCommand(
-                TERM + 1, new LogEntry(TERM, new DatasetCommands.DeleteDataset("k", "d")).toBytes());
+                TERM + 1, new LogEntry(TERM, 1L, new DatasetCommands.DeleteDataset("k", "d")).toBytes());
 
         assertThat(CommandResult.CODEC.decoder().apply(reply).errorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(getCatalog()).isEqualTo(before);
@@ -99,8 +99,8 @@ class CatalogTest {
 
         assertThat(getCatalog().requireDataset("d").versions()).containsExactly(new Version(3, firstId, 1, "digest"));
         assertThat(getCatalog().blobs())
-                .containsKey(BlobNames.getShardName(firstId, 0))
-                .doesNotContainKey(BlobNames.getShardName(secondId, 0));
+                .containsKey(new BuildKey(firstId, 0).getShardName(0))
+                .doesNotContainKey(new BuildKey(secondId, 0).getShardName(0));
     }
 
     @Test
@@ -111,10 +111,10 @@ class CatalogTest {
         CatalogUpdate bySnapshot = stateMachine.createUpdate(replica.revision(), replica.historyHash() + 1);
 
         assertThat(byEntries.entries()).hasSize(2);
-        assertThat(byEntries.applyTo(replica, replica)).isEqualTo(getCatalog());
-        assertThat(byEntries.applyTo(getCatalog(), replica)).isEqualTo(getCatalog());
+        assertThat(byEntries.applyTo(replica)).isEqualTo(getCatalog());
+        assertThat(byEntries.findEndRevision()).isEqualTo(getCatalog().revision());
         assertThat(bySnapshot.snapshot()).isNotNull();
-        assertThat(bySnapshot.applyTo(replica, replica)).isEqualTo(getCatalog());
+        assertThat(bySnapshot.applyTo(replica)).isEqualTo(getCatalog());
     }
 
     @Test
@@ -136,7 +136,7 @@ class CatalogTest {
         long term = ReplicatedLog.TERMS_PER_EPOCH + 1;
         stateMachine.applyCommand(
                 term,
-                new LogEntry(term, new BuildCommands.SubmitBuild("k", "d", 1, 16, 0, ExecutionPlan.DEFAULT, 0))
+                new LogEntry(term, 1L, new BuildCommands.SubmitBuild("k", "d", 1, 16, 0, ExecutionPlan.DEFAULT, 0))
                         .toBytes());
 
         assertThat(getCatalog().builds()).containsOnlyKeys(ReplicatedLog.TERMS_PER_EPOCH + 1);
@@ -149,7 +149,7 @@ class CatalogTest {
     private long applyCommand(Command command) {
         return CommandResult.CODEC
                 .decoder()
-                .apply(stateMachine.applyCommand(TERM, new LogEntry(TERM, command).toBytes()))
+                .apply(stateMachine.applyCommand(TERM, new LogEntry(TERM, 1L, command).toBytes()))
                 .requireValue();
     }
 
@@ -161,8 +161,8 @@ class CatalogTest {
         applyCommand(new BuildCommands.PublishVersion(
                 buildId,
                 "digest",
-                createBlob(BlobNames.getManifestName(buildId)),
-                List.of(createBlob(BlobNames.getShardName(buildId, 0)))));
+                createBlob(new BuildKey(buildId, 0).getManifestName()),
+                List.of(createBlob(new BuildKey(buildId, 0).getShardName(0)))));
     }
 
     private void importChunks(String key, int... rowCounts) {

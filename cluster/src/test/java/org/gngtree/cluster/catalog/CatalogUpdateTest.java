@@ -20,7 +20,7 @@ class CatalogUpdateTest {
         registerWorker(stateMachine, 500);
         CatalogUpdate second = stateMachine.createUpdate(0, 0);
         assertThat(second.snapshot()).isSameAs(first.snapshot());
-        assertThat(second.applyTo(Catalog.EMPTY, Catalog.EMPTY)).isEqualTo(stateMachine.getCatalog());
+        assertThat(second.applyTo(Catalog.EMPTY)).isEqualTo(stateMachine.getCatalog());
 
         IntStream.range(501, 600).forEach(index -> registerWorker(stateMachine, index));
         assertThat(stateMachine.createUpdate(0, 0).entries()).isEmpty();
@@ -34,6 +34,7 @@ class CatalogUpdateTest {
         new Random(1).nextBytes(randomBytes);
         byte[] entry = new LogEntry(
                         1,
+                        1L,
                         new MemberCommands.RemoveNode("key", Base64.getEncoder().encodeToString(randomBytes)))
                 .toBytes();
         stateMachine.applyCommand(1, entry);
@@ -50,13 +51,14 @@ class CatalogUpdateTest {
 
         CatalogUpdate update = stateMachine.createUpdate(lagging.revision(), lagging.historyHash());
         assertThat(update.entries()).isEmpty();
-        assertThat(update.applyTo(lagging, lagging)).isEqualTo(stateMachine.getCatalog());
+        assertThat(update.applyTo(lagging)).isEqualTo(stateMachine.getCatalog());
     }
 
     private static void registerWorker(CatalogStateMachine stateMachine, int index) {
         var descriptor = new NodeDescriptor("worker-" + index, NodeRole.WORKER, "zone", "host:1", "http://host");
         stateMachine.applyCommand(
                 1,
-                new LogEntry(1, new MemberCommands.RegisterNodes(List.of(new Registration(descriptor, 1)))).toBytes());
+                new LogEntry(1, 1L, new MemberCommands.RegisterNodes(List.of(new Registration(descriptor, 1))))
+                        .toBytes());
     }
 }

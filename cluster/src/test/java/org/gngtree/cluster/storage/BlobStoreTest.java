@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.system.DirectoryDisk;
@@ -48,7 +48,7 @@ class BlobStoreTest {
                     }
                 });
         store = new BlobStore(observedDisk, scheduler, 0);
-        blob = store.storeBytes(BlobNames.getShardName(1, 0), CONTENTS);
+        blob = store.storeBytes(new BuildKey(1, 1).getShardName(0), CONTENTS);
     }
 
     @AfterEach

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.simulation.runtime.Trace;
 
 /** The builds that clients submitted, the furthest status that any client has seen of each, and their checks. */
@@ -104,6 +105,8 @@ public final class BuildHistory {
             return !status.equals(earlier);
         }
         return status.progress() < earlier.progress()
+                || (!status.state().isFinal()
+                        && BuildPhase.fromName(status.phase()).compareTo(BuildPhase.fromName(earlier.phase())) < 0)
                 || (status.state() == BuildState.QUEUED && earlier.state() == BuildState.RUNNING);
     }
 

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -59,7 +61,10 @@ public final class FileMonitor implements ClusterListener {
             for (String name : node.getMachine().getDisk().getFiles().keySet()) {
                 Blob blob = catalog.blobs().get(name);
                 // Every node may keep the manifests of the retained versions.
-                if (blob == null || !(blob.replicas().contains(node.getName()) || BlobNames.isManifest(name))) {
+                boolean isExpected = blob == null
+                        ? HistoryMarker.isMarkerName(name)
+                        : blob.replicas().contains(node.getName()) || BlobKind.MANIFEST.matchesName(name);
+                if (!isExpected) {
                     return name + " on " + node.getName() + " is garbage";
                 }
             }

@@ -3,7 +3,7 @@ package org.gngtree.simulation.check;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -30,7 +30,7 @@ public final class LeaderTrafficMeter implements ClusterListener {
         trace.addToCounter(
                 "measured build: shards",
                 cluster.getCommittedCatalog().blobs().keySet().stream()
-                        .filter(BlobNames::isShard)
+                        .filter(BlobKind.SHARD::matchesName)
                         .count());
         trafficByMethod.forEach((method, traffic) -> {
             for (String label : List.of("all methods", method)) {

@@ -93,6 +93,16 @@ public final class SimulatedCluster {
         return committedState.getCatalog();
     }
 
+    /** Returns an action that resets the log to its present state. The coordinators must be stopped when it runs. */
+    public Runnable backUpLog() {
+        int entryCount = logGroup.getCommitIndex();
+        byte[] snapshot = committedState.createSnapshot();
+        return () -> {
+            logGroup.truncateLog(entryCount);
+            committedState.restoreSnapshot(snapshot);
+        };
+    }
+
     /** Returns the nodes that have not been retired. */
     public List<SimulatedNode> getNodes() {
         return Collections.unmodifiableList(nodes);

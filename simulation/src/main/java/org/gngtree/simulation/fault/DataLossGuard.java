@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -28,7 +29,9 @@ final class DataLossGuard {
         Catalog catalog = cluster.getCommittedCatalog();
         List<String> uncommittedNames = new ArrayList<>();
         for (String name : fileNames) {
-            if (!name.contains("-chunk-") && !BlobNames.isLabels(name) && !BlobNames.isManifest(name)) {
+            if (!name.contains("-chunk-")
+                    && !BlobKind.LABELS.matchesName(name)
+                    && !BlobKind.MANIFEST.matchesName(name)) {
                 continue;
             }
             Blob blob = catalog.blobs().get(name);

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -200,7 +201,7 @@ public final class Faults {
 
     private @Nullable Runnable destroyShard() {
         List<String> shardNames = cluster.getCommittedCatalog().blobs().keySet().stream()
-                .filter(BlobNames::isShard)
+                .filter(BlobKind.SHARD::matchesName)
                 .toList();
         if (shardNames.isEmpty()) {
             return null;

@@ -62,6 +62,21 @@ public final class LogGroup {
         leader = null;
     }
 
+    /** Loses the committed entries after the first {@code entryCount}, as restoring the disks of all stopped members does. */
+    public void truncateLog(int entryCount) {
+        leader = null;
+        uncommittedEntries.clear();
+        committedEntries.subList(entryCount, committedEntries.size()).clear();
+        results.keySet().removeIf(index -> index >= entryCount);
+        snapshots.tailMap(entryCount, false).clear();
+    }
+
+    /** Starts the next epoch, as a forced recovery of the stopped members does. */
+    public void forceRecovery() {
+        leader = null;
+        term += ReplicatedLog.TERMS_PER_EPOCH;
+    }
+
     void addMember(LogMember member) {
         members.replace(member.getProcess().getMachine().getName(), Optional.of(member));
     }
@@ -90,7 +105,7 @@ public final class LogGroup {
         return 2 * network.drawDelay(machine, machine, 0) + machine.drawWorkNanos(Scheduler.WorkClass.DISK);
     }
 
-    int getCommitIndex() {
+    public int getCommitIndex() {
         return committedEntries.size();
     }
 

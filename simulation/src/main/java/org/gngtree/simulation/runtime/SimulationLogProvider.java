@@ -88,7 +88,7 @@ public final class SimulationLogProvider implements SLF4JServiceProvider {
             String message = MessageFormatter.basicArrayFormat(pattern, arguments);
             if (level == Level.ERROR) {
                 String stackTrace = exception == null ? "" : ": " + Trace.formatStackTrace(exception);
-                process.getTrace().reportViolation("logged-error", name + ": " + message + stackTrace);
+                process.getTrace().reportLoggedError(name + ": " + message + stackTrace);
             } else {
                 process.getTrace().writeLog(name, exception == null ? message : message + ": " + exception);
             }

@@ -17,6 +17,7 @@ public final class Trace {
     private final @Nullable Consumer<String> logSink;
     private final SortedMap<String, Long> counters = new TreeMap<>();
     private @Nullable Violation violation;
+    private @Nullable String expectedErrorText;
     private long hash;
     private long eventCount;
 
@@ -67,6 +68,16 @@ public final class Trace {
             violation = new Violation(check, clock.getAsLong() / 1e9, detail);
             writeLog("VIOLATION", check + ": " + detail);
         }
+    }
+
+    /** Declares that the scenario provokes a logged error that contains {@code text}. */
+    public void expectLoggedError(String text) {
+        expectedErrorText = text;
+    }
+
+    /** Reports a violation unless the error is expected. */
+    void reportLoggedError(String message) {
+        require(expectedErrorText != null && message.contains(expectedErrorText), "logged-error", () -> message);
     }
 
     /** Reports a violation of {@code check} unless {@code condition} holds. */

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.system.harness.NodeProcess;
 import org.gngtree.system.harness.ProcessCluster;
@@ -103,7 +102,7 @@ class MaintenanceIT {
             scenario.allowDamagedFiles();
             // The workload's next builds must not retire the damaged version before it is rebuilt.
             cluster.sendAdminRequest("PUT", "/v1/datasets/history/retention?version_count=100");
-            String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0";
+            String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0-.*";
             List<String> originalHashes = findHashes(cluster, shard);
             assertThat(originalHashes).hasSizeGreaterThanOrEqualTo(3);
             for (NodeProcess worker : cluster.getWorkers()) {
@@ -119,11 +118,12 @@ class MaintenanceIT {
         });
     }
 
-    private static List<String> findHashes(ProcessCluster cluster, String fileName) throws IOException {
+    private static List<String> findHashes(ProcessCluster cluster, String namePattern) throws IOException {
         List<String> hashes = new ArrayList<>();
         for (NodeProcess worker : cluster.getWorkers()) {
-            Optional.ofNullable(worker.getDisk().hashVersionFiles().get(fileName))
-                    .ifPresent(hashes::add);
+            worker.getDisk().hashVersionFiles().entrySet().stream()
+                    .filter(file -> file.getKey().matches(namePattern))
+                    .forEach(file -> hashes.add(file.getValue()));
         }
         return hashes;
     }

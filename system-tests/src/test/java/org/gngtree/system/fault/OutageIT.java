@@ -168,7 +168,7 @@ class OutageIT {
 
     /** Returns the workers that store the first shard of the latest committed build. */
     private static List<NodeProcess> findShardHolders(Scenario scenario) {
-        String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0";
+        String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0-.*";
         return scenario.getCluster().getWorkers().stream()
                 .filter(worker -> !worker.getDisk().listBlobs(shard).isEmpty())
                 .toList();

@@ -1,0 +1,52 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.Locale;
+
+/** What a blob holds, and how the cluster replicates it. */
+public enum BlobKind {
+    CHUNK(Replication.IRREPLACEABLE),
+    LABELS(Replication.IRREPLACEABLE),
+    SHARD(Replication.RECOMPUTABLE),
+    MANIFEST(Replication.BROADCAST),
+    CHECKPOINT(Replication.RECOMPUTABLE);
+
+    private static final BlobKind[] VALUES = values();
+
+    private final Replication replication;
+    private final String infix = "-" + name().toLowerCase(Locale.ROOT) + "-";
+
+    BlobKind(Replication replication) {
+        this.replication = replication;
+    }
+
+    public static BlobKind fromName(String blobName) {
+        for (BlobKind kind : VALUES) {
+            if (kind.matchesName(blobName)) {
+                return kind;
+            }
+        }
+        throw new IllegalArgumentException("blobName has no known kind: " + blobName);
+    }
+
+    public boolean matchesName(String blobName) {
+        return blobName.startsWith(infix, blobName.indexOf('-'));
+    }
+
+    public Replication getReplication() {
+        return replication;
+    }
+
+    String getInfix() {
+        return infix;
+    }
+
+    /** A replication policy. Under each, the catalog places the full replica count. */
+    public enum Replication {
+        /** Only a copy can restore a replica. */
+        IRREPLACEABLE,
+        /** A function of the input, which is computed again if no replica remains. */
+        RECOMPUTABLE,
+        /** Every node keeps a copy, and can restore a replica from it. */
+        BROADCAST
+    }
+}

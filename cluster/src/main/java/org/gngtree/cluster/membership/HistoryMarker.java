@@ -1,0 +1,123 @@
+package org.gngtree.cluster.membership;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gngtree.cluster.catalog.HistoryPosition;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.SharedAction;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the {@link AppliedHistory} of this node across restarts, in the name of an empty file: {@code
+ * applied-<epoch>-<leader id>-<revision>}. A rename is atomic and needs no free space. Thread-safe.
+ *
+ * <p>The file is written in the background, so that a slow or failed disk cannot delay the catalog. A marker that lags
+ * or is lost only weakens this node's evidence against a stale leader.
+ */
+public final class HistoryMarker {
+    private static final Pattern FILE_NAME = Pattern.compile("applied-(\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})");
+    private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
+
+    private final Disk disk;
+    private final Scheduler scheduler;
+    private final SharedAction loading = new SharedAction(this::loadFile);
+    private volatile @Nullable AppliedHistory current;
+
+    /** Whether a thread is saving. Guarded by this marker. */
+    private boolean isSaving;
+
+    /** Null while the name on disk is unknown. Only the saving thread uses it. */
+    private @Nullable String savedName;
+
+    public HistoryMarker(Disk disk, Scheduler scheduler) {
+        this.disk = disk;
+        this.scheduler = scheduler;
+    }
+
+    public static boolean isMarkerName(String fileName) {
+        return FILE_NAME.matcher(fileName).matches();
+    }
+
+    /** Returns the applied history, which the first call reads from disk. */
+    AppliedHistory getHistory() {
+        loading.runUntil(() -> current != null);
+        return Objects.requireNonNull(current);
+    }
+
+    synchronized void setHistory(AppliedHistory history) {
+        if (!history.equals(current)) {
+            current = history;
+            if (!isSaving) {
+                isSaving = true;
+                scheduler.startThread(this::saveChanges);
+            }
+        }
+    }
+
+    private void loadFile() {
+        if (current != null) {
+            return;
+        }
+        try {
+            current = scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles).stream()
+                    .map(FILE_NAME::matcher)
+                    .filter(Matcher::matches)
+                    .map(match -> new AppliedHistory(
+                            Long.parseLong(match.group(1)),
+                            new HistoryPosition(
+                                    Long.parseUnsignedLong(match.group(2), 16), Long.parseLong(match.group(3)))))
+                    .max(Comparator.comparingLong(AppliedHistory::epoch)
+                            .thenComparingLong(history -> history.position().revision()))
+                    .orElse(AppliedHistory.NONE);
+        } catch (UncheckedIOException error) {
+            throw Tasks.toApiException(error);
+        }
+    }
+
+    private void saveChanges() {
+        while (true) {
+            AppliedHistory history = getHistory();
+            boolean isSaved = Tasks.tryAction(
+                    "Saving the applied revision",
+                    () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> saveFile(history)));
+            scheduler.startTimer(SAVE_INTERVAL).join();
+            synchronized (this) {
+                if (isSaved && history.equals(current)) {
+                    isSaving = false;
+                    return;
+                }
+            }
+        }
+    }
+
+    private boolean saveFile(AppliedHistory history) throws IOException {
+        HistoryPosition position = history.position();
+        String name =
+                "applied-" + history.epoch() + "-" + Long.toHexString(position.leaderId()) + "-" + position.revision();
+        List<String> previousNames = savedName != null
+                ? List.of(savedName)
+                : disk.listFiles().stream().filter(HistoryMarker::isMarkerName).toList();
+        savedName = null;
+        if (previousNames.isEmpty()) {
+            try (Disk.WritableFile file = disk.createFile(name)) {
+                file.syncContents();
+            }
+        }
+        for (String previousName : previousNames) {
+            if (!previousName.equals(name)) {
+                disk.renameFile(previousName, name);
+            }
+        }
+        disk.syncDirectory();
+        savedName = name;
+        return true;
+    }
+}

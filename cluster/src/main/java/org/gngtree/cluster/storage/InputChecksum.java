@@ -1,0 +1,58 @@
+package org.gngtree.cluster.storage;
+
+import java.util.List;
+import java.util.Optional;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.kernel.Hashes;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.RowChecksum;
+
+/**
+ * Two checksums of the same rows as they were read from chunks, which link a tree to what was imported. The checksums of
+ * disjoint sets of rows add up.
+ *
+ * @param rowChecksum the {@link RowChecksum} with the ids of the dataset, as a manifest has it
+ * @param chunkChecksum the row checksum with the row indexes of each chunk as ids, as an import records it, weighted by
+ *     the first id of the chunk
+ */
+public record InputChecksum(long rowChecksum, long chunkChecksum) {
+    public static final InputChecksum EMPTY = new InputChecksum(0, 0);
+
+    /** Returns the checksums of {@code rows}, which belong to {@code chunk}. */
+    public static InputChecksum sumRows(Chunk chunk, RowBlock rows) {
+        int dimension = rows.getDimension();
+        long rowSum = 0;
+        long chunkSum = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long hash = Hashes.hashRow(rows.getValues(), row * dimension, dimension);
+            rowSum += Hashes.combine(hash, rows.getIds()[row]);
+            chunkSum += Hashes.combine(hash, rows.getIds()[row] - chunk.firstId());
+        }
+        return new InputChecksum(rowSum, chunkSum * getWeight(chunk));
+    }
+
+    public InputChecksum addChecksum(InputChecksum other) {
+        return new InputChecksum(rowChecksum + other.rowChecksum, chunkChecksum + other.chunkChecksum);
+    }
+
+    /** Given that these are the checksums of {@code input}, describes how {@code manifest} differs from the imported rows. */
+    public Optional<String> findMismatch(List<Chunk> input, Manifest manifest) {
+        long inputRowCount = input.stream().mapToLong(Chunk::rowCount).sum();
+        long recorded = input.stream()
+                .mapToLong(chunk -> chunk.getContentHash() * getWeight(chunk))
+                .sum();
+        if (chunkChecksum != recorded) {
+            return Optional.of("the " + inputRowCount + " input rows differ from the checksums recorded at import");
+        }
+        return manifest.getRowCount() == inputRowCount && manifest.getRowChecksum() == rowChecksum
+                ? Optional.empty()
+                : Optional.of("the " + manifest.getRowCount() + " rows of the leaves differ from the " + inputRowCount
+                        + " input rows");
+    }
+
+    /** An odd factor is invertible, so it loses no difference. */
+    private static long getWeight(Chunk chunk) {
+        return Hashes.combine(0, chunk.firstId()) | 1;
+    }
+}
