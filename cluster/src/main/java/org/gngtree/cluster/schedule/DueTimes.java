@@ -1,15 +1,9 @@
 package org.gngtree.cluster.schedule;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -24,11 +18,8 @@ import org.gngtree.cluster.runtime.Arguments;
 final class DueTimes {
     private static final int MAX_CRON_LENGTH = 256;
 
-    /** The longest gap between two occurrences of 29 February. */
-    private static final long MAX_GAP_MILLIS = Duration.ofDays(8 * 366).toMillis();
-
     private final String cron;
-    private final ExecutionTime localTimes;
+    private final CronExpression localTimes;
     private final ZoneId zone;
 
     /** Parses the arguments, or throws an {@link ApiException} that names the invalid one. */
@@ -36,13 +27,12 @@ final class DueTimes {
         Arguments.checkRange("the length of cron", cron.length(), 1, MAX_CRON_LENGTH);
         this.cron = cron;
         try {
-            CronParser parser = new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
-            localTimes = ExecutionTime.forCron(parser.parse(cron).validate());
+            localTimes = new CronExpression(cron);
         } catch (IllegalArgumentException error) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
-                    "cron must be 'minute hour day-of-month month day-of-week', got '" + cron + "': "
-                            + error.getMessage(),
+                    "cron must be 'minute hour day-of-month month day-of-week' or a nickname such as @daily, got '"
+                            + cron + "': " + error.getMessage(),
                     error);
         }
         try {
@@ -57,15 +47,12 @@ final class DueTimes {
 
     /** Returns the first due time after {@code epochMillis}. */
     long findNext(long epochMillis) {
-        LocalDateTime local =
-                LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), zone).withNano(0);
+        LocalDateTime local = LocalDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), zone);
         while (true) {
-            // UTC has no transitions, so the library does calendar arithmetic only.
             local = localTimes
-                    .nextExecution(local.atZone(ZoneOffset.UTC))
+                    .findNextMatch(local)
                     .orElseThrow(
-                            () -> new ApiException(ErrorCode.INVALID_REQUEST, "cron '" + cron + "' matches no date"))
-                    .toLocalDateTime();
+                            () -> new ApiException(ErrorCode.INVALID_REQUEST, "cron '" + cron + "' matches no date"));
             ZoneOffsetTransition transition = zone.getRules().getTransition(local);
             Instant due = transition != null && transition.isGap()
                     ? transition.getInstant()
@@ -78,7 +65,7 @@ final class DueTimes {
 
     /** Returns the last due time up to {@code epochMillis}, by bisection, so that it agrees with {@link #findNext}. */
     long findLatest(long epochMillis) {
-        long latest = findNext(epochMillis - MAX_GAP_MILLIS);
+        long latest = findNext(epochMillis - CronExpression.MAX_GAP.toMillis());
         for (long upperBound = epochMillis; latest < upperBound; ) {
             long middle = latest + (upperBound - latest) / 2;
             long next = findNext(middle);

@@ -16,6 +16,7 @@ import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.Schedule;
 import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.cluster.runtime.Arguments;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the API's records and the catalog's schedules. */
 public final class Schedules {
@@ -72,11 +73,19 @@ public final class Schedules {
                 build,
                 failed,
                 nowEpochMillis - oldestUnfinishedMillis > definition.overdueAfterSeconds() * 1000L,
-                new RunPlanner(definition)
-                        .findSkippedTime(schedule.timeline(), nowEpochMillis)
-                        .map(skipped ->
-                                "the due time " + skipped + " is skipped because a wall clock has passed it before;"
-                                        + " if this clock is right, delete the schedule and set it again")
-                        .orElse(null));
+                findWarning(schedule, nowEpochMillis));
+    }
+
+    /** An invalid stored definition, such as a time zone that this JDK lacks, must not fail the list of all schedules. */
+    private static @Nullable String findWarning(Schedule schedule, long nowEpochMillis) {
+        try {
+            return new RunPlanner(schedule.definition())
+                    .findSkippedTime(schedule.timeline(), nowEpochMillis)
+                    .map(skipped -> "the due time " + skipped + " is skipped because a wall clock has passed it before;"
+                            + " if this clock is right, delete the schedule and set it again")
+                    .orElse(null);
+        } catch (ApiException error) {
+            return "the schedule does not run until it is set again: " + error.getMessage();
+        }
     }
 }

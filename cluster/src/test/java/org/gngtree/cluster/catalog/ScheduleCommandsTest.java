@@ -94,6 +94,20 @@ class ScheduleCommandsTest {
     }
 
     @Test
+    void listsAStoredScheduleThatMatchesNoDateWithAWarning() {
+        fixture.applyCommand(new ScheduleCommands.SetSchedule(
+                fixture.createKey(),
+                "d",
+                new Schedule.Definition("0 2 30 2 */2", "UTC", HOURLY.build(), 600),
+                new Schedule.Timeline(HOUR_MILLIS, List.of(new Schedule.Range(0, 0)))));
+
+        assertThat(Schedules.describeSchedules(fixture.getCatalog(), 0)
+                        .getFirst()
+                        .warning())
+                .contains("does not run", "matches no date");
+    }
+
+    @Test
     void refusesInvalidBuildParameters() {
         assertThatThrownBy(() ->
                         setSchedule(new ScheduleRequest("0 2 * * *", null, new BuildRequest(null, null, 0), null), 0))

@@ -62,6 +62,14 @@ class RunPlannerTest {
         assertThat(advanceClock(-400.5, 1.5)).containsExactly(1L);
     }
 
+    /** A timeline that other cron or time zone rules computed can name times that are not due under the current ones. */
+    @Test
+    void correctsAStoredTimelineWithOtherDueTimes() {
+        long previous = toEpochMillis(0.25);
+        timeline = new Schedule.Timeline(toEpochMillis(0.75), List.of(new Schedule.Range(previous, previous)));
+        assertThat(advanceClock(0.8, 1, 1.8, 2)).containsExactly(1L, 2L);
+    }
+
     private List<Long> advanceClock(double... days) {
         List<Long> runDays = new ArrayList<>();
         for (double day : days) {
