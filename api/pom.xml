@@ -8,6 +8,11 @@
   </parent>
   <artifactId>gngtree-api</artifactId>
 
+  <properties>
+    <!-- Applications use this module, so it is compiled against the language and class library of Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tools.jackson.core</groupId>

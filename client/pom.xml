@@ -8,6 +8,11 @@
   </parent>
   <artifactId>gngtree-client</artifactId>
 
+  <properties>
+    <!-- Applications use this module, so it is compiled against the language and class library of Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.gngtree</groupId>
@@ -15,4 +20,16 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Java 17 refuses the parent's JVM options. -->
+          <argLine combine.self="override"/>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>gngtree-examples</artifactId>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.gngtree</groupId>

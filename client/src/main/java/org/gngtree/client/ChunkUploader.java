@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -35,7 +36,7 @@ public final class ChunkUploader implements AutoCloseable {
     /** One view per endpoint. After a failure it stays with another endpoint, so a paused worker costs one timeout. */
     private final Map<String, GngTreeClient> endpointClients = new HashMap<>();
 
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor = Executors.newCachedThreadPool(ChunkUploader::createUploadThread);
     private final BlockingQueue<Slot> idleSlots = new LinkedBlockingQueue<>();
     private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
 
@@ -88,9 +89,13 @@ public final class ChunkUploader implements AutoCloseable {
     static int computeUploadCount(int endpointCount, long maxChunkBytes, long heapBytes) {
         long affordableCount = heapBytes / 4 / ImportSession.MAX_CHUNK_BYTES;
         int fullChunkCount =
-                Math.clamp(Math.min(endpointCount, affordableCount), MIN_FULL_CHUNK_COUNT, MAX_FULL_CHUNK_COUNT);
+                clampCount(Math.min(endpointCount, affordableCount), MIN_FULL_CHUNK_COUNT, MAX_FULL_CHUNK_COUNT);
         return fullChunkCount
-                * Math.clamp(ImportSession.MAX_CHUNK_BYTES / maxChunkBytes, 1, MAX_UPLOADS_PER_FULL_CHUNK);
+                * clampCount(ImportSession.MAX_CHUNK_BYTES / maxChunkBytes, 1, MAX_UPLOADS_PER_FULL_CHUNK);
+    }
+
+    private static int clampCount(long count, int min, int max) {
+        return (int) Math.max(min, Math.min(count, max));
     }
 
     /**
@@ -124,14 +129,14 @@ public final class ChunkUploader implements AutoCloseable {
 
     /** Waits for all uploads and throws the first failure. No upload can start afterwards. */
     public void finishUploads() {
-        executor.close();
+        awaitUploads();
         throwFirstFailure();
     }
 
     @Override
     public void close() {
         executor.shutdownNow();
-        executor.close();
+        awaitUploads();
     }
 
     void recordFailure(RuntimeException failure) {
@@ -143,6 +148,30 @@ public final class ChunkUploader implements AutoCloseable {
         if (failure != null) {
             throw failure;
         }
+    }
+
+    private static Thread createUploadThread(Runnable task) {
+        Thread thread = new Thread(task, "gngtree-upload");
+        thread.setDaemon(true);
+        return thread;
+    }
+
+    /** An interrupt cancels the uploads and is recorded as their failure. */
+    private void awaitUploads() {
+        executor.shutdown();
+        try {
+            executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+        } catch (InterruptedException exception) {
+            executor.shutdownNow();
+            recordInterrupt(exception);
+        }
+    }
+
+    private ApiException recordInterrupt(InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        ApiException failure = new ApiException(ErrorCode.UNAVAILABLE, "the import was interrupted", exception);
+        recordFailure(failure);
+        return failure;
     }
 
     private GngTreeClient selectClient(int chunkIndex, Slot slot) {
@@ -164,10 +193,7 @@ public final class ChunkUploader implements AutoCloseable {
             throwFirstFailure();
             return slot;
         } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            ApiException failure = new ApiException(ErrorCode.UNAVAILABLE, "the import was interrupted", exception);
-            recordFailure(failure);
-            throw failure;
+            throw recordInterrupt(exception);
         }
     }
 }

@@ -7,10 +7,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 
 /**
  * Makes one attempt of a call at one endpoint.
@@ -27,6 +32,8 @@ final class HttpSender implements AutoCloseable {
 
     private final ClientOptions options;
     private final HttpClient httpClient;
+    private final Set<CompletableFuture<?>> pendingExchanges = ConcurrentHashMap.newKeySet();
+    private volatile boolean isClosed;
 
     HttpSender(ClientOptions options) {
         this.options = options;
@@ -79,9 +86,18 @@ final class HttpSender implements AutoCloseable {
         }
     }
 
+    /** Before Java 21 an HTTP client cannot be shut down, and its idle connections close when it is collected. */
     @Override
     public void close() {
-        httpClient.shutdownNow();
+        isClosed = true;
+        pendingExchanges.forEach(exchange -> exchange.cancel(true));
+        if (Runtime.version().feature() >= 21) {
+            try {
+                HttpClient.class.getMethod("shutdownNow").invoke(httpClient);
+            } catch (ReflectiveOperationException exception) {
+                throw new LinkageError("cannot call HttpClient.shutdownNow", exception);
+            }
+        }
     }
 
     /** Returns whether the pending response or a new probe completes within {@code timeout}. */
@@ -103,6 +119,7 @@ final class HttpSender implements AutoCloseable {
         return startExchange(endpoint, call, new BodyTransfer(call.body()));
     }
 
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture has identity equality.
     private CompletableFuture<HttpResponse<byte[]>> startExchange(URI endpoint, ApiCall call, BodyTransfer transfer) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint + call.path()))
                 .method(call.method(), transfer.createPublisher());
@@ -116,20 +133,35 @@ final class HttpSender implements AutoCloseable {
         if (call.idempotencyKey() != null) {
             request.header("Idempotency-Key", call.idempotencyKey());
         }
-        return httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        checkOpen();
+        CompletableFuture<HttpResponse<byte[]>> exchange =
+                httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        pendingExchanges.add(exchange);
+        exchange.whenComplete((response, error) -> pendingExchanges.remove(exchange));
+        if (isClosed) {
+            exchange.cancel(true);
+        }
+        return exchange;
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "the client is closed");
+        }
     }
 
     private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) throws InterruptedException {
         try {
             future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
             return true;
-        } catch (ExecutionException | TimeoutException exception) {
+        } catch (CancellationException | ExecutionException | TimeoutException exception) {
             return future.isDone();
         }
     }
 
-    private static HttpResponse<byte[]> getResponse(CompletableFuture<HttpResponse<byte[]>> response)
+    private HttpResponse<byte[]> getResponse(CompletableFuture<HttpResponse<byte[]>> response)
             throws IOException, InterruptedException {
+        checkOpen();
         try {
             return response.get();
         } catch (ExecutionException exception) {

@@ -25,9 +25,9 @@ class ChunkUploaderTest {
 
     @Test
     void sendsEachChunkToTheWorkerThatStoresIt() throws IOException {
-        FakeNode coordinator = cluster.addNode(_ -> STORED);
-        FakeNode first = cluster.addNode(_ -> STORED);
-        FakeNode second = cluster.addNode(_ -> STORED);
+        FakeNode coordinator = cluster.addNode(request -> STORED);
+        FakeNode first = cluster.addNode(request -> STORED);
+        FakeNode second = cluster.addNode(request -> STORED);
 
         uploadChunks(createSession(second, first), 6);
 
@@ -38,8 +38,8 @@ class ChunkUploaderTest {
 
     @Test
     void contactsOnlyTheConfiguredEndpoints() throws IOException {
-        FakeNode configured = cluster.addNode(_ -> STORED);
-        try (FakeNode other = new FakeNode(_ -> STORED)) {
+        FakeNode configured = cluster.addNode(request -> STORED);
+        try (FakeNode other = new FakeNode(request -> STORED)) {
             uploadChunks(createSession(other, configured), 4);
 
             assertThat(listChunkIndexes(configured)).containsExactly(0, 1, 2, 3);
@@ -50,8 +50,8 @@ class ChunkUploaderTest {
     /** Only the 16 uploads that start before the first timeout may go to the paused worker. */
     @Test
     void stopsSendingToAPausedWorker() throws IOException {
-        FakeNode paused = cluster.addNode(_ -> STORED);
-        FakeNode healthy = cluster.addNode(_ -> STORED);
+        FakeNode paused = cluster.addNode(request -> STORED);
+        FakeNode healthy = cluster.addNode(request -> STORED);
         paused.pauseReplies();
 
         uploadChunks(createSession(paused), 50);
@@ -65,7 +65,7 @@ class ChunkUploaderTest {
     @Test
     void uploadsMoreChunksConcurrentlyIfTheyAreSmall() throws IOException {
         CountDownLatch inFlight = new CountDownLatch(16);
-        FakeNode node = cluster.addNode(_ -> {
+        FakeNode node = cluster.addNode(request -> {
             inFlight.countDown();
             inFlight.await();
             return STORED;

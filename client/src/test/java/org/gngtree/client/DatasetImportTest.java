@@ -108,7 +108,7 @@ class DatasetImportTest {
 
     @Test
     void abortsAfterNonFiniteValue() throws IOException {
-        addNode(_ -> STORED);
+        addNode(request -> STORED);
 
         try (DatasetImport upload = DatasetImport.begin(cluster.createClient(), "prints", REQUEST)) {
             upload.addRows(new float[8], 4);

@@ -12,14 +12,14 @@ final class FakeCluster implements AutoCloseable {
 
     FakeNode addNode(FakeNode.Handler handler) throws IOException {
         nodes.add(new FakeNode(handler));
-        return nodes.getLast();
+        return nodes.get(nodes.size() - 1);
     }
 
     /** Returns a client for all nodes, in the order of their creation. */
     GngTreeClient createClient(UnaryOperator<ClientOptions> customizer) {
         clients.add(new GngTreeClient(customizer.apply(
                 ClientOptions.create(nodes.stream().map(FakeNode::getEndpoint).toList()))));
-        return clients.getLast();
+        return clients.get(clients.size() - 1);
     }
 
     GngTreeClient createClient() {

@@ -21,7 +21,7 @@ import org.gngtree.api.Problem;
 /** A loopback HTTP server that answers liveness probes by itself, and records and delegates all other requests. */
 final class FakeNode implements AutoCloseable {
     private final HttpServer server;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor = Executors.newCachedThreadPool();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
     private final Handler handler;
     private volatile boolean paused;
@@ -50,7 +50,7 @@ final class FakeNode implements AutoCloseable {
 
     FakeNode(Handler handler) throws IOException {
         this.handler = handler;
-        server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
         server.setExecutor(executor);
         server.createContext("/", this::handleExchange);
         server.start();

@@ -12,6 +12,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.gngtree.api.Answer;
@@ -42,7 +43,7 @@ class GngTreeClientTest {
     @Test
     void sendsTokenAndJsonAndIgnoresUnknownFields() throws IOException {
         FakeNode node = cluster.addNode(
-                _ -> new Reply(
+                request -> new Reply(
                         200,
                         "{\"version\": 4, \"ids\": [7], \"squared_distances\": [0.5], \"elapsed_seconds\": 0.1, \"labels\": []}"));
 
@@ -52,7 +53,7 @@ class GngTreeClientTest {
 
         assertThat(answer.ids()).containsExactly(7);
         assertThat(answer.squaredDistances()).containsExactly(0.5);
-        FakeNode.Request request = node.getRequests().getFirst();
+        FakeNode.Request request = node.getRequests().get(0);
         assertThat(request.line()).isEqualTo("POST /v1/datasets/a%20b%23c%3F/query");
         assertThat(request.headers().getFirst("Authorization")).isEqualTo("Bearer secret");
         assertThat(request.body())
@@ -61,10 +62,26 @@ class GngTreeClientTest {
     }
 
     @Test
+    void closingFailsPendingAndLaterCallsWithoutRetries() throws IOException {
+        CompletableFuture<Void> arrival = new CompletableFuture<>();
+        FakeNode node = cluster.addNode(request -> {
+            arrival.complete(null);
+            Thread.sleep(Long.MAX_VALUE);
+            return SUCCESS;
+        });
+        GngTreeClient client = cluster.createClient();
+        arrival.thenRun(client::close);
+
+        assertThatThrownBy(client::listDatasets).hasMessage("the client is closed");
+        assertThatThrownBy(client::listDatasets).hasMessage("the client is closed");
+        assertThat(node.getRequests()).hasSize(1);
+    }
+
+    @Test
     void retriesWithOneGeneratedIdempotencyKeyPerCall() throws IOException {
         Iterator<Reply> replies = List.of(NO_LEADER, new Reply(502, "<html>"), SUCCESS, SUCCESS, SUCCESS)
                 .iterator();
-        FakeNode node = cluster.addNode(_ -> replies.next());
+        FakeNode node = cluster.addNode(request -> replies.next());
         GngTreeClient client = cluster.createClient();
 
         assertThat(client.generateDataset("prints", GENERATE_REQUEST, null)).isEqualTo(DATASET);
@@ -75,15 +92,15 @@ class GngTreeClientTest {
                 .map(request -> request.headers().getFirst("Idempotency-Key"))
                 .toList();
         assertThat(keys).doesNotContainNull().endsWith("nightly");
-        assertThat(keys.subList(0, 3)).containsOnly(keys.getFirst()).doesNotContain(keys.get(3));
+        assertThat(keys.subList(0, 3)).containsOnly(keys.get(0)).doesNotContain(keys.get(3));
     }
 
     @Test
     void failsOverFromStoppedUnavailableAndPausedNodes() throws IOException {
-        FakeNode stopped = cluster.addNode(_ -> SUCCESS);
-        FakeNode unavailable = cluster.addNode(_ -> NO_LEADER);
-        cluster.addNode(_ -> SUCCESS).pauseReplies();
-        FakeNode healthy = cluster.addNode(_ -> SUCCESS);
+        FakeNode stopped = cluster.addNode(request -> SUCCESS);
+        FakeNode unavailable = cluster.addNode(request -> NO_LEADER);
+        cluster.addNode(request -> SUCCESS).pauseReplies();
+        FakeNode healthy = cluster.addNode(request -> SUCCESS);
         stopped.close();
         GngTreeClient client = cluster.createClient();
 
@@ -96,9 +113,9 @@ class GngTreeClientTest {
 
     @Test
     void continuesAnUploadThatAdvancesWhileProbesTimeOut() throws IOException {
-        FakeNode congested = cluster.addNode(_ -> SUCCESS);
+        FakeNode congested = cluster.addNode(request -> SUCCESS);
         congested.simulateCongestion();
-        FakeNode healthy = cluster.addNode(_ -> SUCCESS);
+        FakeNode healthy = cluster.addNode(request -> SUCCESS);
 
         cluster.createClient().uploadChunk(9, 0, null, new byte[ImportSession.MAX_CHUNK_BYTES]);
 
@@ -111,7 +128,7 @@ class GngTreeClientTest {
     void backsOffAfterEachOverloadedReply() throws IOException {
         AtomicInteger attemptCount = new AtomicInteger();
         for (int index = 0; index < 20; index++) {
-            cluster.addNode(_ -> {
+            cluster.addNode(request -> {
                 attemptCount.incrementAndGet();
                 return Reply.createError(ErrorCode.OVERLOADED, "too many queries");
             });
@@ -125,8 +142,8 @@ class GngTreeClientTest {
     @Test
     void failsOverWhenAnUploadStalls() throws IOException {
         // The kernel accepts the connection and the first bytes, but nothing reads them.
-        try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"))) {
-            FakeNode healthy = cluster.addNode(_ -> SUCCESS);
+        try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getByName("127.0.0.1"))) {
+            FakeNode healthy = cluster.addNode(request -> SUCCESS);
             List<String> endpoints = List.of("http://127.0.0.1:" + paused.getLocalPort(), healthy.getEndpoint());
 
             try (GngTreeClient client = new GngTreeClient(ClientOptions.create(endpoints))) {
@@ -134,13 +151,13 @@ class GngTreeClientTest {
             }
 
             assertThat(healthy.getRequests()).hasSize(1);
-            assertThat(healthy.getRequests().getFirst().body().length).isEqualTo(ImportSession.MAX_CHUNK_BYTES);
+            assertThat(healthy.getRequests().get(0).body().length).isEqualTo(ImportSession.MAX_CHUNK_BYTES);
         }
     }
 
     @Test
     void waitsForSlowCallWhileTheNodeAnswersProbes() throws IOException {
-        FakeNode node = cluster.addNode(_ -> {
+        FakeNode node = cluster.addNode(request -> {
             Thread.sleep(3000);
             return SUCCESS;
         });
@@ -153,11 +170,11 @@ class GngTreeClientTest {
 
     @Test
     void abandonsOrdinaryCallAfterTheRequestTimeout() throws IOException {
-        cluster.addNode(_ -> {
+        cluster.addNode(request -> {
             Thread.sleep(Long.MAX_VALUE);
             return NO_LEADER;
         });
-        cluster.addNode(_ -> SUCCESS);
+        cluster.addNode(request -> SUCCESS);
 
         assertThat(cluster.createClient(options -> options.withRequestTimeout(Duration.ofMillis(100)))
                         .getDataset("prints"))
@@ -166,8 +183,8 @@ class GngTreeClientTest {
 
     @Test
     void reportsTheNodesExplanationAfterTheRetryTimeout() throws IOException {
-        FakeNode unavailable = cluster.addNode(_ -> NO_LEADER);
-        cluster.addNode(_ -> SUCCESS).close();
+        FakeNode unavailable = cluster.addNode(request -> NO_LEADER);
+        cluster.addNode(request -> SUCCESS).close();
 
         ApiException failure =
                 catchFailure(cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(2))));
@@ -178,7 +195,7 @@ class GngTreeClientTest {
 
     @Test
     void failsWithoutRetriesIfNoNodeWasEverReached() throws IOException {
-        FakeNode node = cluster.addNode(_ -> SUCCESS);
+        FakeNode node = cluster.addNode(request -> SUCCESS);
         node.close();
 
         assertThat(catchFailure(cluster.createClient(options -> options.withRetryTimeout(Duration.ofHours(1)))))
@@ -187,8 +204,8 @@ class GngTreeClientTest {
 
     @Test
     void namesEachEndpointWithItsOwnFailure() throws IOException {
-        FakeNode paused = cluster.addNode(_ -> SUCCESS);
-        FakeNode stopped = cluster.addNode(_ -> SUCCESS);
+        FakeNode paused = cluster.addNode(request -> SUCCESS);
+        FakeNode stopped = cluster.addNode(request -> SUCCESS);
         paused.pauseReplies();
         stopped.close();
         GngTreeClient client = cluster.createClient(options -> options.withRetryTimeout(Duration.ofSeconds(1)));
@@ -202,7 +219,7 @@ class GngTreeClientTest {
 
     @Test
     void namesOnlyTheFirstFiveOfManyUnreachableEndpoints() throws IOException {
-        FakeNode stopped = cluster.addNode(_ -> SUCCESS);
+        FakeNode stopped = cluster.addNode(request -> SUCCESS);
         stopped.close();
         List<String> endpoints = IntStream.range(0, 300)
                 .mapToObj(index -> stopped.getEndpoint() + "/" + index)
@@ -218,8 +235,8 @@ class GngTreeClientTest {
 
     @Test
     void doesNotRetryTheCallersFault() throws IOException {
-        cluster.addNode(_ -> Reply.createError(ErrorCode.NOT_FOUND, "no such dataset"));
-        FakeNode other = cluster.addNode(_ -> SUCCESS);
+        cluster.addNode(request -> Reply.createError(ErrorCode.NOT_FOUND, "no such dataset"));
+        FakeNode other = cluster.addNode(request -> SUCCESS);
 
         ApiException failure = catchFailure(cluster.createClient());
 
@@ -230,9 +247,9 @@ class GngTreeClientTest {
 
     @Test
     void singleAttemptModeReportsEachFailureAndMovesOn() throws IOException {
-        cluster.addNode(_ -> SUCCESS).pauseReplies();
-        FakeNode unavailable = cluster.addNode(_ -> NO_LEADER);
-        cluster.addNode(_ -> SUCCESS);
+        cluster.addNode(request -> SUCCESS).pauseReplies();
+        FakeNode unavailable = cluster.addNode(request -> NO_LEADER);
+        cluster.addNode(request -> SUCCESS);
         GngTreeClient client = cluster.createClient(options -> options.withSingleAttempt(Duration.ofSeconds(2)));
 
         assertThat(catchFailure(client)).hasCauseInstanceOf(HttpTimeoutException.class);
@@ -244,7 +261,7 @@ class GngTreeClientTest {
     @ParameterizedTest
     @ValueSource(strings = {"<html>welcome</html>", "", "null"})
     void reportsReplyOfAnotherKindOfServer(String body) throws IOException {
-        cluster.addNode(_ -> new Reply(200, body));
+        cluster.addNode(request -> new Reply(200, body));
 
         assertThat(catchFailure(cluster.createClient())).hasMessageContaining("did not reply with a DatasetStatus");
     }
@@ -268,7 +285,7 @@ class GngTreeClientTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "..", "a/b"})
     void refusesNamesThatAreNotOnePathSegment(String name) throws IOException {
-        FakeNode node = cluster.addNode(_ -> SUCCESS);
+        FakeNode node = cluster.addNode(request -> SUCCESS);
 
         assertThatThrownBy(() -> cluster.createClient().deleteDataset(name, null))
                 .hasMessageContaining("not a valid name");

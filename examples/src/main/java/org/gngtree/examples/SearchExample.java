@@ -1,7 +1,6 @@
 package org.gngtree.examples;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -42,7 +41,7 @@ public final class SearchExample {
 
             BuildStatus build = client.submitBuild(dataset, new BuildRequest(null, null, null), null);
             while (build.state() == BuildState.QUEUED || build.state() == BuildState.RUNNING) {
-                Thread.sleep(Duration.ofMillis(250));
+                Thread.sleep(250);
                 build = client.getBuild(build.id());
             }
             if (build.state() != BuildState.COMMITTED) {
