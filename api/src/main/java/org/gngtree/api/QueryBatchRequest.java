@@ -17,6 +17,9 @@ public record QueryBatchRequest(
         @Nullable Double timeoutSeconds) {
     public static final int MAX_QUERY_COUNT = 256;
 
+    /** The largest sum of k. It bounds the work of a batch, whose kNN queries all run at the interactive priority. */
+    public static final int MAX_NEIGHBOUR_COUNT = 100_000;
+
     /** Returns a batch for the latest version. */
     public static QueryBatchRequest create(List<QueryRequest> queries) {
         return new QueryBatchRequest(queries, null, null, null);

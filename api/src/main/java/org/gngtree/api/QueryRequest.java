@@ -5,8 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A query. {@code type} selects the fields: knn takes {@code vector} and {@code k}, radius takes {@code vector} and
- * {@code radius}, and box takes {@code lower} and {@code upper}. Coordinates are rounded to float32.
+ * either {@code radius} or {@code squaredRadius}, and box takes {@code lower} and {@code upper}. Coordinates are rounded
+ * to float32.
  *
+ * @param radius matches the rows whose squared distance is at most {@code radius * radius} in float64
+ * @param squaredRadius matches the rows whose squared distance is at most this value
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
  * @param afterId radius and box only: return just the hits with a greater id
@@ -20,6 +23,7 @@ public record QueryRequest(
         double @Nullable [] vector,
         @Nullable Integer k,
         @Nullable Double radius,
+        @Nullable Double squaredRadius,
         double @Nullable [] lower,
         double @Nullable [] upper,
         @Nullable Long version,
@@ -31,46 +35,68 @@ public record QueryRequest(
         @Nullable QueryPlan plan) {
 
     public static QueryRequest createKnn(float[] vector, int k) {
-        return new QueryRequest(
-                "knn", toDoubles(vector), k, null, null, null, null, null, null, null, null, null, null);
+        return create("knn", toDoubles(vector), k, null, null, null, null);
     }
 
     public static QueryRequest createRadius(float[] vector, double radius) {
-        return new QueryRequest(
-                "radius", toDoubles(vector), null, radius, null, null, null, null, null, null, null, null, null);
+        return create("radius", toDoubles(vector), null, radius, null, null, null);
+    }
+
+    /** With a squared distance from an answer, the query matches that row, which its rounded square root may not. */
+    public static QueryRequest createSquaredRadius(float[] vector, double squaredRadius) {
+        return create("radius", toDoubles(vector), null, null, squaredRadius, null, null);
     }
 
     public static QueryRequest createBox(float[] lower, float[] upper) {
-        return new QueryRequest(
-                "box", null, null, null, toDoubles(lower), toDoubles(upper), null, null, null, null, null, null, null);
+        return create("box", null, null, null, null, toDoubles(lower), toDoubles(upper));
     }
 
     public QueryRequest withVersion(@Nullable Long newVersion) {
-        return new QueryRequest(
-                type,
-                vector,
-                k,
-                radius,
-                lower,
-                upper,
-                newVersion,
-                minVersion,
-                afterId,
-                limit,
-                timeoutSeconds,
-                explain,
-                plan);
+        return withVersionFields(newVersion, minVersion);
     }
 
     public QueryRequest withMinVersion(@Nullable Long newMinVersion) {
+        return withVersionFields(version, newMinVersion);
+    }
+
+    public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
+        return withOptions(newAfterId, newLimit, timeoutSeconds, explain, plan);
+    }
+
+    public QueryRequest withTimeout(@Nullable Double newTimeoutSeconds) {
+        return withOptions(afterId, limit, newTimeoutSeconds, explain, plan);
+    }
+
+    public QueryRequest withExplain() {
+        return withOptions(afterId, limit, timeoutSeconds, true, plan);
+    }
+
+    public QueryRequest withPlan(@Nullable QueryPlan newPlan) {
+        return withOptions(afterId, limit, timeoutSeconds, explain, newPlan);
+    }
+
+    private static QueryRequest create(
+            String type,
+            double @Nullable [] vector,
+            @Nullable Integer k,
+            @Nullable Double radius,
+            @Nullable Double squaredRadius,
+            double @Nullable [] lower,
+            double @Nullable [] upper) {
+        return new QueryRequest(
+                type, vector, k, radius, squaredRadius, lower, upper, null, null, null, null, null, null, null);
+    }
+
+    private QueryRequest withVersionFields(@Nullable Long newVersion, @Nullable Long newMinVersion) {
         return new QueryRequest(
                 type,
                 vector,
                 k,
                 radius,
+                squaredRadius,
                 lower,
                 upper,
-                version,
+                newVersion,
                 newMinVersion,
                 afterId,
                 limit,
@@ -79,59 +105,26 @@ public record QueryRequest(
                 plan);
     }
 
-    public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
+    private QueryRequest withOptions(
+            @Nullable Long newAfterId,
+            @Nullable Integer newLimit,
+            @Nullable Double newTimeoutSeconds,
+            @Nullable Boolean newExplain,
+            @Nullable QueryPlan newPlan) {
         return new QueryRequest(
                 type,
                 vector,
                 k,
                 radius,
+                squaredRadius,
                 lower,
                 upper,
                 version,
                 minVersion,
                 newAfterId,
                 newLimit,
-                timeoutSeconds,
-                explain,
-                plan);
-    }
-
-    public QueryRequest withTimeout(@Nullable Double newTimeoutSeconds) {
-        return new QueryRequest(
-                type,
-                vector,
-                k,
-                radius,
-                lower,
-                upper,
-                version,
-                minVersion,
-                afterId,
-                limit,
                 newTimeoutSeconds,
-                explain,
-                plan);
-    }
-
-    public QueryRequest withExplain() {
-        return new QueryRequest(
-                type, vector, k, radius, lower, upper, version, minVersion, afterId, limit, timeoutSeconds, true, plan);
-    }
-
-    public QueryRequest withPlan(@Nullable QueryPlan newPlan) {
-        return new QueryRequest(
-                type,
-                vector,
-                k,
-                radius,
-                lower,
-                upper,
-                version,
-                minVersion,
-                afterId,
-                limit,
-                timeoutSeconds,
-                explain,
+                newExplain,
                 newPlan);
     }
 

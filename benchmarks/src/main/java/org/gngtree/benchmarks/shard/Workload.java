@@ -28,7 +28,7 @@ enum Workload {
             case KNN_10 -> new Query.Knn(probe, 10);
             case KNN_100 -> new Query.Knn(probe, 100);
             case KNN_1000 -> new Query.Knn(probe, 1000);
-            case RADIUS -> new Query.Radius(probe, findRadius(probe, index), -1, Query.MAX_HIT_COUNT);
+            case RADIUS -> Query.Radius.fromRadius(probe, findRadius(probe, index), -1, Query.MAX_HIT_COUNT);
             case BOX -> findCube(probe, index);
         };
     }

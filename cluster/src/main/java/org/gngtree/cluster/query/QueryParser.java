@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates a {@link QueryRequest} and converts it to a {@link Query}. */
 public final class QueryParser {
-    /** Bounds the work and the replies of one batch, whose kNN queries all run at the interactive priority. */
-    private static final int MAX_BATCH_NEIGHBOUR_COUNT = 100_000;
-
     private QueryParser() {}
 
     /** Returns the query. Without a limit, a range query asks for one hit more than an answer may hold. */
@@ -34,8 +31,9 @@ public final class QueryParser {
             case "knn" -> {
                 rejectFields(
                         type,
-                        "radius, lower, upper, after_id or limit",
+                        "radius, squared_radius, lower, upper, after_id or limit",
                         request.radius(),
+                        request.squaredRadius(),
                         request.lower(),
                         request.upper(),
                         request.afterId(),
@@ -44,14 +42,16 @@ public final class QueryParser {
             }
             case "radius" -> {
                 rejectFields(type, "k, lower or upper", request.k(), request.lower(), request.upper());
-                yield new Query.Radius(
-                        toFloats("vector", request.vector()),
-                        Arguments.checkPresent("radius", request.radius()),
-                        afterId,
-                        limit);
+                yield parseRadiusQuery(request, afterId, limit);
             }
             case "box" -> {
-                rejectFields(type, "vector, k or radius", request.vector(), request.k(), request.radius());
+                rejectFields(
+                        type,
+                        "vector, k, radius or squared_radius",
+                        request.vector(),
+                        request.k(),
+                        request.radius(),
+                        request.squaredRadius());
                 yield new Query.Box(
                         toFloats("lower", request.lower()), toFloats("upper", request.upper()), afterId, limit);
             }
@@ -73,7 +73,7 @@ public final class QueryParser {
             }
             neighbourCount += queries.getLast() instanceof Query.Knn knn ? knn.k() : 0;
         }
-        Arguments.checkRange("the sum of k in a batch", neighbourCount, 0, MAX_BATCH_NEIGHBOUR_COUNT);
+        Arguments.checkRange("the sum of k in a batch", neighbourCount, 0, QueryBatchRequest.MAX_NEIGHBOUR_COUNT);
         return queries;
     }
 
@@ -113,6 +113,19 @@ public final class QueryParser {
                     .withTimeout(batch.timeoutSeconds()));
         }
         return checked;
+    }
+
+    private static Query parseRadiusQuery(QueryRequest request, long afterId, int limit) {
+        float[] vector = toFloats("vector", request.vector());
+        Double radius = request.radius();
+        Double squaredRadius = request.squaredRadius();
+        if (radius != null && squaredRadius == null) {
+            return Query.Radius.fromRadius(vector, radius, afterId, limit);
+        }
+        if (radius == null && squaredRadius != null) {
+            return new Query.Radius(vector, squaredRadius, afterId, limit);
+        }
+        throw new IllegalArgumentException("a radius query takes exactly one of 'radius' and 'squared_radius'");
     }
 
     private static void rejectFields(String type, String names, @Nullable Object... values) {

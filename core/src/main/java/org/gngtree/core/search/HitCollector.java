@@ -20,7 +20,7 @@ final class HitCollector {
         this.afterId = query.getAfterId();
         this.maxDistance = switch (query) {
             case Query.Knn _ -> bound;
-            case Query.Radius radius -> radius.getSquaredRadius();
+            case Query.Radius radius -> radius.squaredRadius();
             case Query.Box _ -> 0;
         };
     }

@@ -31,7 +31,7 @@ public sealed interface Query {
     default Query withPage(long afterId, int limit) {
         return switch (this) {
             case Knn _ -> throw new IllegalStateException("a kNN query has no pages");
-            case Radius radius -> new Radius(radius.vector(), radius.radius(), afterId, limit);
+            case Radius radius -> new Radius(radius.vector(), radius.squaredRadius(), afterId, limit);
             case Box box -> new Box(box.lower(), box.upper(), afterId, limit);
         };
     }
@@ -65,16 +65,24 @@ public sealed interface Query {
     }
 
     /**
-     * The rows whose squared distance is at most {@code radius * radius}. Of these, the answer holds the {@code limit}
+     * The rows whose squared distance is at most {@code squaredRadius}. Of these, the answer holds the {@code limit}
      * rows with the smallest ids above {@code afterId}, which is -1 for the first page.
      */
-    record Radius(float[] vector, double radius, long afterId, int limit) implements Query {
+    record Radius(float[] vector, double squaredRadius, long afterId, int limit) implements Query {
         public Radius {
             checkCoordinates("vector", vector);
+            if (!(squaredRadius >= 0)) {
+                throw new IllegalArgumentException("squared_radius must be at least 0, got " + squaredRadius);
+            }
+            checkPage(afterId, limit);
+        }
+
+        /** Returns the query whose squared radius is {@code radius * radius} in float64, which may be infinite. */
+        public static Radius fromRadius(float[] vector, double radius, long afterId, int limit) {
             if (!Double.isFinite(radius) || radius < 0) {
                 throw new IllegalArgumentException("radius must be finite and not negative, got " + radius);
             }
-            checkPage(afterId, limit);
+            return new Radius(vector, radius * radius, afterId, limit);
         }
 
         @Override
@@ -85,10 +93,6 @@ public sealed interface Query {
         @Override
         public int getMaxHitCount() {
             return limit;
-        }
-
-        public double getSquaredRadius() {
-            return radius * radius;
         }
     }
 

@@ -24,7 +24,9 @@ final class QueryCodec {
             }
             case Query.Radius radius -> {
                 Buffers.putFloats(buffer.put(TYPE_RADIUS).putInt(dimension), radius.vector());
-                buffer.putDouble(radius.radius()).putLong(radius.afterId()).putInt(radius.limit());
+                buffer.putDouble(radius.squaredRadius())
+                        .putLong(radius.afterId())
+                        .putInt(radius.limit());
             }
             case Query.Box box -> {
                 Buffers.putFloats(buffer.put(TYPE_BOX).putInt(dimension), box.lower());

@@ -72,7 +72,7 @@ final class SearchWarmUp {
         float[] vector = drawVector(random, random.nextInt(2 * LEAF_COUNT), random.nextInt(8) > 0);
         return switch (random.nextInt(4)) {
             case 0 -> new Query.Box(shiftVector(vector, -0.6f), shiftVector(vector, 0.6f), -1, 100);
-            case 1 -> new Query.Radius(vector, 0.8, -1, 100);
+            case 1 -> Query.Radius.fromRadius(vector, 0.8, -1, 100);
             default -> new Query.Knn(vector, 20);
         };
     }

@@ -21,7 +21,7 @@ public final class IndependentScan {
                         .limit(knn.k());
             case Query.Radius radius ->
                 indexes.mapToObj(row -> measureHit(rows, row, radius.vector()))
-                        .filter(hit -> hit.distance <= radius.radius() * radius.radius() && hit.id > radius.afterId())
+                        .filter(hit -> hit.distance <= radius.squaredRadius() && hit.id > radius.afterId())
                         .sorted(byId)
                         .limit(radius.limit())
                         .sorted(byDistance);

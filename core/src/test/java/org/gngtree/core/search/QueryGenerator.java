@@ -29,7 +29,7 @@ public final class QueryGenerator {
         float[] vector = generateVector();
         return switch (random.nextInt(3)) {
             case 0 -> new Query.Knn(vector, K_VALUES[random.nextInt(K_VALUES.length)]);
-            case 1 -> new Query.Radius(vector, generateRadius(vector), afterId, limit);
+            case 1 -> new Query.Radius(vector, generateSquaredRadius(vector), afterId, limit);
             default -> generateBox(afterId, limit);
         };
     }
@@ -83,18 +83,18 @@ public final class QueryGenerator {
         return new Query.Box(lower, upper, afterId, limit);
     }
 
-    private double generateRadius(float[] vector) {
+    private double generateSquaredRadius(float[] vector) {
         double[] distances = IndependentScan.scanRows(
                         rows, new Query.Knn(vector, K_VALUES[random.nextInt(K_VALUES.length)]))
                 .squaredDistances();
-        double radius = distances.length == 0 ? 1 : Math.sqrt(distances[distances.length - 1]);
+        double boundary = distances.length == 0 ? 1 : distances[distances.length - 1];
         return switch (random.nextInt(10)) {
-            case 0 -> Double.MAX_VALUE;
-            case 1 -> 1e154;
-            case 2 -> 1e-160;
-            case 3, 4 -> Math.nextUp(radius);
-            case 5 -> Math.nextAfter(radius, 0);
-            default -> radius;
+            case 0 -> Double.POSITIVE_INFINITY;
+            case 1 -> 1e308;
+            case 2 -> 1e-320;
+            case 3, 4 -> Math.nextUp(boundary);
+            case 5 -> Math.nextAfter(boundary, 0);
+            default -> boundary;
         };
     }
 

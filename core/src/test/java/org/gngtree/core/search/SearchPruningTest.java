@@ -62,7 +62,7 @@ class SearchPruningTest {
     @Test
     void pageOfALargeRangeReadsASmallFractionOfTheRows() throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.IDENTICAL, ROW_COUNT, DIMENSION);
-        assertThat(countReadBytes(rows, new Query.Radius(new float[DIMENSION], 100, 30_000, 100)))
+        assertThat(countReadBytes(rows, Query.Radius.fromRadius(new float[DIMENSION], 100, 30_000, 100)))
                 .isLessThan(ROW_BYTES / 10);
     }
 
@@ -76,7 +76,7 @@ class SearchPruningTest {
         Shard first =
                 index.openShards(true).get(router.selectSeedShards(nearest).nextSetBit(0));
         assertThat(TestIndex.searchShards(List.of(first), nearest).ids()).containsExactly(0);
-        assertThat(router.selectShards(new Query.Radius(vector, 0.5, -1, 10), 0).stream())
+        assertThat(router.selectShards(Query.Radius.fromRadius(vector, 0.5, -1, 10), 0).stream())
                 .hasSizeBetween(1, index.files().size() / 2);
         assertThat(router.selectShards(new Query.Box(vector, vector, -1, 10), 0).stream())
                 .hasSizeBetween(1, index.files().size() / 2);
@@ -133,7 +133,7 @@ class SearchPruningTest {
     void cancelledTaskStopsAndDoesNotAffectItsBatch() throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.LOW_RANK, 10_000, DIMENSION);
         List<Shard> shards = TestIndex.build(rows, 100, 2000).openShards(true);
-        Query query = new Query.Radius(new float[DIMENSION], 1000, -1, Query.MAX_HIT_COUNT);
+        Query query = Query.Radius.fromRadius(new float[DIMENSION], 1000, -1, Query.MAX_HIT_COUNT);
 
         List<SearchResult> results = ShardSearcher.runTasks(List.of(
                 new SearchTask(shards, query, 0, counts -> counts.getComparedRowCount() > 500),

@@ -34,7 +34,7 @@ class ShardCorruptionTest {
     private final float[] probe = Arrays.copyOf(rows.getValues(), 5);
     private final List<Query> queries = List.of(
             new Query.Knn(probe, 3),
-            new Query.Radius(probe, 100, -1, ROW_COUNT),
+            Query.Radius.fromRadius(probe, 100, -1, ROW_COUNT),
             new Query.Box(new float[] {-9, -9, -9, -9, -9}, new float[] {9, 9, 9, 9, probe[4]}, -1, ROW_COUNT));
     private final List<Hits> expectedHits =
             queries.stream().map(query -> IndependentScan.scanRows(rows, query)).toList();

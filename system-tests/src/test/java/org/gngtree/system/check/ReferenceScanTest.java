@@ -26,7 +26,7 @@ class ReferenceScanTest {
         Arrays.fill(upper, 9);
         Map<QueryRequest, Query> queries = Map.of(
                 QueryRequest.createKnn(row, 100), new Query.Knn(row, 100),
-                QueryRequest.createRadius(row, 1.5).withPage(2000L, 30), new Query.Radius(row, 1.5, 2000, 30),
+                QueryRequest.createRadius(row, 1.5).withPage(2000L, 30), Query.Radius.fromRadius(row, 1.5, 2000, 30),
                 QueryRequest.createBox(row, upper).withPage(5L, 30), new Query.Box(row, upper, 5, 30));
         for (Map.Entry<QueryRequest, Query> query : queries.entrySet()) {
             FullScan expected = new FullScan(query.getValue());

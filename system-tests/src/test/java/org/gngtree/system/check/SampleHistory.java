@@ -103,7 +103,7 @@ final class SampleHistory {
             addCall("row-reader", requests.getRow(id), 1, new StoredRow(id, row));
             QueryRequest page = QueryRequest.createRadius(row, 3).withPage((long) id, 5);
             List<Answer> answers = List.of(
-                    createAnswer(new Query.Radius(row, 3, id, 5), versions.getLast()),
+                    createAnswer(Query.Radius.fromRadius(row, 3, id, 5), versions.getLast()),
                     createAnswer(new Query.Knn(row, 3), versions.getLast()));
             addCall(
                     "query-1",
@@ -244,7 +244,7 @@ final class SampleHistory {
             addQuery(QueryRequest.createKnn(row, 10), new Query.Knn(row, 10), version);
             addQuery(
                     QueryRequest.createRadius(row, 0.7).withMinVersion(version.version()),
-                    new Query.Radius(row, 0.7, -1, 1000),
+                    Query.Radius.fromRadius(row, 0.7, -1, 1000),
                     version);
             addQuery(
                     QueryRequest.createBox(row, upper).withVersion(version.version()),
