@@ -20,19 +20,24 @@ export function getDatasetPath(dataset, suffix) {
   return `datasets/${encodeURIComponent(dataset)}/${suffix}`;
 }
 
-/** Sends a GET, or a POST if there is a body. An error has the problem's `code`, unless the node did not reply. */
-export async function callApi(path, body) {
+function throwNoReply(cause) {
+  throw new Error('This node does not reply. Any other node serves the same dashboard.', { cause });
+}
+
+/**
+ * Sends a GET, or a POST if there is a `body`. The optional `signal` aborts it. An error has the problem's `code`, unless
+ * the node did not reply.
+ */
+export async function callApi(path, body, signal) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {};
   const response = await fetch(`v1/${path}`, {
     method: body ? 'POST' : 'GET',
     headers,
     body: body && JSON.stringify(body),
     cache: 'no-store',
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-  }).catch((cause) => {
-    throw new Error('This node does not reply. Any other node serves the same dashboard.', { cause });
-  });
-  const reply = await response.json();
+    signal: AbortSignal.any([AbortSignal.timeout(TIMEOUT_MILLIS), signal].filter(Boolean)),
+  }).catch(throwNoReply);
+  const reply = await response.json().catch(throwNoReply);
   if (!response.ok) {
     throw Object.assign(new Error(reply.detail), { code: reply.code });
   }

@@ -1,11 +1,13 @@
 // The build queue and the schedules.
 
 import { callApi } from './api.js';
+import { isDatasetDeleted } from './datasets.js';
 import { createBadge, createElement, createLink, createNote, createTable, setContent } from './dom.js';
-import { formatCompactCount, formatSeconds, formatTime } from './format.js';
+import { formatCompactCount, formatSeconds, formatTime, sumValues } from './format.js';
 
 const STATE_TONES = { queued: 'neutral', running: 'active', committed: 'good', failed: 'bad', cancelled: 'warning' };
 const MAX_FINISHED_BUILD_COUNT = 50;
+const MIN_SHOWN_WAIT_SECONDS = 0.5;
 
 let builds = [];
 let selectedBuildId = null;
@@ -27,11 +29,27 @@ export async function refreshBuilds() {
   ({ builds } = await callApi('builds'));
   renderBuilds();
   const running = findRunningBuild(builds);
-  const queuedCount = builds.filter((build) => build.state === 'queued').length;
-  setContent('queue-summary', `${running ? 1 : 0} running, ${queuedCount} queued`);
-  return [running
-    ? [`Build ${running.id}`, `${formatProgress(running)} · ${running.phase}`, running.waiting_reason ? 'warning' : 'active']
-    : ['Build', 'idle']];
+  const queued = builds.filter((build) => build.state === 'queued');
+  setContent('queue-summary', `${running ? 1 : 0} running, ${queued.length} queued`);
+  const tiles = [createActivityTile(running, queued), createFailureTile()].filter(Boolean);
+  return tiles.length > 0 ? tiles : [['Build', 'idle']];
+}
+
+function createActivityTile(running, queued) {
+  const tone = (running ?? queued[0])?.waiting_reason ? 'warning' : 'active';
+  if (running) {
+    return [`Build ${running.id}`, `${formatProgress(running)} · ${running.phase}`, tone];
+  }
+  return queued.length === 0 ? null : ['Builds', `${queued.length} queued`, tone];
+}
+
+/** A failure counts until a later build of its dataset commits, or the dataset is deleted. */
+function createFailureTile() {
+  const lastBuilds = new Map(builds.filter((build) => build.state === 'committed' || build.state === 'failed')
+    .map((build) => [build.dataset, build]));
+  const failed = [...lastBuilds.values()].filter((build) => build.state === 'failed' && !isDatasetDeleted(build.dataset));
+  const subject = failed.length === 1 ? failed[0].dataset : `${failed.length} datasets`;
+  return failed.length === 0 ? null : [`Last build of ${subject}`, 'failed', 'bad'];
 }
 
 export async function refreshSchedules() {
@@ -41,22 +59,21 @@ export async function refreshSchedules() {
     ['Cron', (schedule) => createElement('code', {}, schedule.cron)],
     ['Time zone', (schedule) => schedule.time_zone],
     ['Next due, your time', (schedule) => formatTime(schedule.next_due_time)],
-    ['Status', createScheduleStatus, 'text'],
+    ['Status', createScheduleStatus, 'text message'],
   ], schedules));
 }
 
 function renderBuilds() {
   const isUnfinished = (build) => build.state === 'queued' || build.state === 'running';
   const finished = builds.filter((build) => !isUnfinished(build)).slice(-MAX_FINISHED_BUILD_COUNT).reverse();
-  const selected = getSelectedBuild();
   setContent('builds', builds.length === 0 ? createNote('No build has been submitted.') : createTable([
     ['Build', (build) => createLink(build.id, () => toggleSelection(build.id))],
     ['Dataset', (build) => build.dataset, 'text'],
     ['Rows', (build) => formatCompactCount(build.row_count), 'number'],
     ['Submitted', (build) => formatTime(build.submit_time)],
     ['State', (build) => createBadge(build.state, STATE_TONES[build.state])],
-    ['Progress', describeProgress, 'text'],
-  ], [...builds.filter(isUnfinished), ...finished], (build) => build === selected));
+    ['Progress', describeProgress, 'text message'],
+  ], [...builds.filter(isUnfinished), ...finished], { getKey: (build) => build.id, selectedKey: getSelectedBuild()?.id }));
 }
 
 function toggleSelection(buildId) {
@@ -76,10 +93,17 @@ function describeProgress(build) {
         `${formatProgress(build)} · ${build.phase}`,
         build.waiting_reason && createElement('p', { className: 'notice warning' }, build.waiting_reason));
     case 'committed':
-      return `version ${build.version} in ${formatSeconds(build.elapsed_seconds)}`;
+      return `version ${build.version} in ${describeDuration(build)}`;
     default:
       return build.error ?? build.waiting_reason;
   }
+}
+
+/** `elapsed_seconds` counts from the submission. Outside its phases, a build waited in the queue or for a leader. */
+function describeDuration(build) {
+  const runSeconds = sumValues(Object.values(build.phase_seconds));
+  const waitSeconds = build.elapsed_seconds - runSeconds;
+  return formatSeconds(runSeconds) + (waitSeconds >= MIN_SHOWN_WAIT_SECONDS ? `, plus ${formatSeconds(waitSeconds)} of waiting` : '');
 }
 
 function createScheduleStatus(schedule) {

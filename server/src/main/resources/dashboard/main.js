@@ -8,27 +8,45 @@ import { refreshLatency } from './latency.js';
 import { refreshNodes } from './nodes.js';
 import { refreshTimeline } from './timeline.js';
 
-/** A refresh function may return summary tiles, each as [title, value, tone]. */
+/** A refresh function may return summary tiles, each as [title, value, tone]. `id` is an element in the panel's card. */
 const PANELS = [
-  { refresh: refreshNodes, intervalMillis: 3000, needsAdmin: true },
-  { refresh: refreshBuilds, intervalMillis: 1000, needsAdmin: true },
-  { refresh: refreshSchedules, intervalMillis: 5000, needsAdmin: true },
-  { refresh: refreshLatency, intervalMillis: 3000, needsAdmin: true },
-  { refresh: refreshTimeline, intervalMillis: 500, needsAdmin: true },
-  { refresh: refreshDatasets, intervalMillis: 3000, needsAdmin: false },
+  { id: 'nodes', refresh: refreshNodes, intervalMillis: 3000, needsAdmin: true },
+  { id: 'builds', refresh: refreshBuilds, intervalMillis: 1000, needsAdmin: true },
+  { id: 'schedules', refresh: refreshSchedules, intervalMillis: 5000, needsAdmin: true },
+  { id: 'latency', refresh: refreshLatency, intervalMillis: 3000, needsAdmin: true },
+  { id: 'timeline', refresh: refreshTimeline, intervalMillis: 500, needsAdmin: true },
+  { id: 'datasets', refresh: refreshDatasets, intervalMillis: 3000, needsAdmin: false },
 ];
 const RETRY_MILLIS = 2000;
 
-function sleep(millis) {
-  return new Promise((resolve) => setTimeout(resolve, millis));
+/** A request is reported as overdue long before its timeout, and its reply is still used. */
+const OVERDUE_MILLIS = 4000;
+const OVERDUE_MESSAGE = `No reply within ${OVERDUE_MILLIS / 1000} s. This node may be hung, or the cluster may have no leader. `
+  + 'Any other node serves the same dashboard.';
+
+/** Returns after `millis`, or as soon as the tab is shown or hidden. */
+function awaitNextPoll(millis) {
+  const signal = AbortSignal.timeout(millis);
+  return new Promise((resolve) => {
+    signal.onabort = resolve;
+    document.addEventListener('visibilitychange', resolve, { signal });
+  });
+}
+
+function awaitReply(reply, onOverdue) {
+  const timer = setTimeout(onOverdue, OVERDUE_MILLIS);
+  return reply.finally(() => clearTimeout(timer));
 }
 
 function renderSummary() {
-  const tiles = PANELS.flatMap((panel) => panel.tiles ?? []);
-  setContent('summary', ...tiles.map(([title, value, tone = '']) => createElement('div', { className: `card ${tone}` },
-    createElement('span', { className: 'muted' }, title), createElement('strong', {}, value))));
-  const error = PANELS.find((panel) => panel.error)?.error;
-  showMessage('alert', error ? `Some panels are out of date: ${error.message}` : '');
+  setContent('summary', ...PANELS.flatMap(({ tiles = [], problem }) => tiles.map(([title, value, tone = '']) =>
+    createElement('div', { className: `card ${problem ? 'stale' : tone}` },
+      createElement('span', { className: 'muted' }, title), createElement('strong', {}, value)))));
+  for (const [card, panels] of Map.groupBy(PANELS, (panel) => getElement(panel.id).closest('.card'))) {
+    card.classList.toggle('stale', panels.some((panel) => panel.problem));
+  }
+  const problem = PANELS.find((panel) => panel.problem)?.problem;
+  showMessage('alert', problem ? `The grey panels are out of date: ${problem}` : '');
 }
 
 /** Polls until the token is refused. A hidden tab sends no requests. */
@@ -36,8 +54,11 @@ async function pollPanel(panel) {
   for (;;) {
     if (!document.hidden) {
       try {
-        panel.tiles = await panel.refresh();
-        panel.error = null;
+        panel.tiles = await awaitReply(panel.refresh(), () => {
+          panel.problem ??= OVERDUE_MESSAGE;
+          renderSummary();
+        });
+        panel.problem = null;
       } catch (error) {
         if (error.code === 'unauthenticated') {
           location.reload();
@@ -45,19 +66,20 @@ async function pollPanel(panel) {
         }
         if (error.code === 'forbidden' && panel.needsAdmin) {
           document.body.classList.add('query-role');
+          panel.problem = null;
           return;
         }
-        panel.error = error;
+        panel.problem = error.message;
       }
       renderSummary();
     }
-    await sleep(panel.error ? RETRY_MILLIS : panel.intervalMillis);
+    await awaitNextPoll(panel.problem ? RETRY_MILLIS : panel.intervalMillis);
   }
 }
 
 async function openDashboard() {
   try {
-    const node = await callApi('node');
+    const node = await awaitReply(callApi('node'), () => showMessage('alert', OVERDUE_MESSAGE));
     setContent('identity', `served by ${node.name}`);
   } catch (error) {
     if (error.code === 'unauthenticated') {

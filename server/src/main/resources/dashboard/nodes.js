@@ -1,7 +1,7 @@
 // The health of the nodes, as the leader sees it.
 
 import { callApi } from './api.js';
-import { createBadge, createElement, createTable, setContent } from './dom.js';
+import { createBadge, createElement, createTable, setContent, showMessage } from './dom.js';
 import { compareNames, formatBytes, formatCount } from './format.js';
 
 export async function refreshNodes() {
@@ -9,7 +9,6 @@ export async function refreshNodes() {
   const nodes = cluster.nodes
     .map((node) => ({ ...node, ...classifyNode(node, cluster) }))
     .sort((first, second) => compareNames(first.name, second.name));
-  const isWorker = (node) => node.role === 'worker';
   setContent('node-summary', `${cluster.replica_count} replicas per file`);
   setContent('node-grid', ...nodes.map((node) =>
     createElement('span', { className: node.tone, title: `${node.name}: ${node.state}` })));
@@ -18,8 +17,9 @@ export async function refreshNodes() {
     ['State', (node) => createBadge(node.state, node.tone)],
     ['Zone', (node) => node.zone, 'text'],
     ['Files', (node) => (isWorker(node) ? formatCount(node.blob_count) : null), 'number'],
-    ['Free disk', (node) => (isWorker(node) ? formatBytes(node.usable_disk_bytes) : null), 'number'],
-  ], nodes.toSorted((first, second) => first.rank - second.rank)));
+    ['Free disk', (node) => (isWorker(node) && node.alive ? formatBytes(node.usable_disk_bytes) : null), 'number'],
+  ], nodes.toSorted((first, second) => first.rank - second.rank), { getKey: (node) => node.name }));
+  showMessage('node-advice', nodes.some(isWorker) ? '' : 'No worker has registered. Start one with gngtree worker.');
   return [
     createAliveTile('Coordinators up', nodes.filter((node) => !isWorker(node))),
     createAliveTile('Workers up', nodes.filter(isWorker)),
@@ -27,8 +27,15 @@ export async function refreshNodes() {
   ];
 }
 
+function isWorker(node) {
+  return node.role === 'worker';
+}
+
 /** The rank puts the nodes that need attention at the top of the table. */
 function classifyNode(node, cluster) {
+  if (node.heartbeat_pending) {
+    return { state: 'unknown', tone: 'neutral', rank: 1 };
+  }
   if (!node.alive) {
     return { state: 'down', tone: 'bad', rank: 0 };
   }
@@ -40,7 +47,11 @@ function classifyNode(node, cluster) {
 
 function createAliveTile(title, nodes) {
   const aliveCount = nodes.filter((node) => node.alive).length;
-  return [title, `${aliveCount} of ${nodes.length}`, aliveCount < nodes.length ? 'bad' : 'good'];
+  const pendingCount = nodes.filter((node) => node.heartbeat_pending).length;
+  const isDegraded = nodes.length === 0 || aliveCount + pendingCount < nodes.length;
+  return pendingCount > 0
+    ? [title, `${aliveCount}, ${pendingCount} unknown`, isDegraded ? 'bad' : 'neutral']
+    : [title, `${aliveCount} of ${nodes.length}`, isDegraded ? 'bad' : 'good'];
 }
 
 function createReplicationTile(cluster) {
@@ -48,5 +59,8 @@ function createReplicationTile(cluster) {
     return ['Unavailable files', formatCount(cluster.unavailable_blob_count), 'bad'];
   }
   const count = cluster.under_replicated_blob_count;
+  if (count > 0 && cluster.nodes.some((node) => isWorker(node) && node.heartbeat_pending)) {
+    return ['Under-replicated files', 'unknown', 'neutral'];
+  }
   return ['Under-replicated files', formatCount(count), count > 0 ? 'warning' : 'good'];
 }

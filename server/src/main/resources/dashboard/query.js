@@ -1,44 +1,75 @@
-// The query form.
+// The query form. An answer is on display only while the form holds the query and the selection that produced it.
 
 import { callApi, getDatasetPath } from './api.js';
-import { createElement, createErrorNotice, createNote, createTable, getElement, setContent } from './dom.js';
+import { createElement, createErrorNotice, createNote, createTable, getElement, setContent, showMessage } from './dom.js';
 import { formatCount, formatSeconds } from './format.js';
+import { parseVector } from './vector.js';
 
 /** The most hits that the page requests for a range query, and lists for any query. */
 const MAX_HIT_COUNT = 1000;
+const PREVIEW_VALUE_COUNT = 4;
 
 const form = getElement('query-form');
 const fields = form.elements;
-let target;
 
-/** Sets the version to search: a row of the dataset table, or undefined. */
+/** The selection of datasets.js. It has only a typed `dataset`, if any, until the datasets are listed. */
+let target = {};
+
+/** The pending or displayed search: its abort `controller` and, once answered, its `version`. */
+let search = null;
+
 export function setQueryTarget(newTarget) {
-  target = newTarget;
-  form.inert = !target;
-  setContent('query-title', target
-    ? `${target.dataset}, version ${target.version}, dimension ${target.dimension}`
-    : 'No dataset has a version.');
-}
-
-/** Accepts a JSON array, a printed NumPy array or a row of a spreadsheet. */
-function parseVector(name) {
-  const words = fields[name].value.split(/[\s,;[\]()]+/).filter((word) => word !== '');
-  const invalidWord = words.find((word) => !Number.isFinite(Number(word)));
-  if (invalidWord !== undefined) {
-    throw new Error(`${name} contains '${invalidWord}', which is not a finite number`);
+  if (['dataset', 'pinnedVersion', 'problem'].some((field) => target[field] !== newTarget[field])) {
+    discardAnswer();
   }
-  return words.map(Number);
+  target = newTarget;
+  getElement('random-query').disabled = target.dimension === undefined;
+  setContent('query-title', target.version === undefined
+    ? target.dataset
+    : `${target.dataset}, version ${target.version}${target.isLatest ? ' (latest)' : ''}, dimension ${target.dimension}`);
+  showWarning();
 }
 
+function showWarning() {
+  const { problem, pinnedVersion, latestVersion } = target;
+  if (pinnedVersion < latestVersion) {
+    showMessage('query-warning', `Searches use version ${pinnedVersion}, but the latest is version ${latestVersion}.`);
+  } else if (search?.version < latestVersion) {
+    showMessage('query-warning', `This answer is from version ${search.version}. Search again to use version ${latestVersion}.`);
+  } else {
+    showMessage('query-warning', problem ?? '');
+  }
+}
+
+function discardAnswer() {
+  search?.controller.abort();
+  search = null;
+  setContent('answer');
+  showWarning();
+}
+
+function readVector(name) {
+  const values = parseVector(name, fields[name].value);
+  if (target.dimension !== undefined && values.length !== target.dimension) {
+    const preview = values.slice(0, PREVIEW_VALUE_COUNT).join(', ') + (values.length > PREVIEW_VALUE_COUNT ? ', …' : '');
+    throw new Error(`${name} [${preview}] has dimension ${values.length}, but ${target.dataset} has dimension ${target.dimension}`);
+  }
+  return values;
+}
+
+/** Without a pinned version the node chooses the latest one, which the page may not have listed yet. */
 function readQuery() {
-  const query = { type: fields.type.value, version: target.version };
+  if (target.dataset === undefined) {
+    throw new Error(target.problem ?? 'Enter the name of a dataset.');
+  }
+  const query = { type: fields.type.value, version: target.pinnedVersion };
   switch (query.type) {
     case 'knn':
-      return { ...query, vector: parseVector('vector'), k: fields.k.valueAsNumber };
+      return { ...query, vector: readVector('vector'), k: fields.k.valueAsNumber };
     case 'radius':
-      return { ...query, vector: parseVector('vector'), radius: fields.radius.valueAsNumber, limit: MAX_HIT_COUNT };
+      return { ...query, vector: readVector('vector'), radius: fields.radius.valueAsNumber, limit: MAX_HIT_COUNT };
     default:
-      return { ...query, lower: parseVector('lower'), upper: parseVector('upper'), limit: MAX_HIT_COUNT };
+      return { ...query, lower: readVector('lower'), upper: readVector('upper'), limit: MAX_HIT_COUNT };
   }
 }
 
@@ -60,16 +91,26 @@ function renderAnswer(query, answer) {
 
 async function submitQuery(event) {
   event.preventDefault();
+  discardAnswer();
+  search = { controller: new AbortController() };
+  const { signal } = search.controller;
   setContent('answer', createNote('Searching…'));
   try {
     const query = readQuery();
-    renderAnswer(query, await callApi(getDatasetPath(target.dataset, 'query'), query));
+    const answer = await callApi(getDatasetPath(target.dataset, 'query'), query, signal);
+    signal.throwIfAborted();
+    search.version = answer.version;
+    renderAnswer(query, answer);
+    showWarning();
   } catch (error) {
-    setContent('answer', createErrorNotice(error));
+    if (!signal.aborted) {
+      setContent('answer', createErrorNotice(error));
+    }
   }
 }
 
 function fillRandomValues() {
+  discardAnswer();
   const vector = Array.from({ length: target.dimension }, () => 2 * Math.random() - 1);
   for (const [name, offset] of [['vector', 0], ['lower', -1], ['upper', 1]]) {
     fields[name].value = vector.map((value) => (value + offset).toFixed(3)).join(', ');
@@ -84,6 +125,10 @@ function showFieldsOfType() {
 }
 
 form.onsubmit = submitQuery;
-fields.type.onchange = showFieldsOfType;
+form.oninput = discardAnswer;
+fields.type.onchange = () => {
+  discardAnswer();
+  showFieldsOfType();
+};
 getElement('random-query').onclick = fillRandomValues;
 showFieldsOfType();

@@ -2,8 +2,9 @@
 
 import { callApi } from './api.js';
 import { getSelectedBuild } from './builds.js';
-import { createElement, getElement, setContent } from './dom.js';
+import { createElement, getElement, setContent, showMessage } from './dom.js';
 import { compareNames, formatSeconds, sumValues } from './format.js';
+import { classifyWorkers, describeMissingData, describeStragglers, getStep } from './stragglers.js';
 
 /** By the first word of a span's name. Later kinds are drawn over earlier ones, so computation covers waiting. */
 const KIND_COLORS = new Map([
@@ -17,11 +18,9 @@ const LABEL_HEIGHT = 13;
 const PHASE_HEIGHT = 24;
 const AXIS_HEIGHT = 20;
 const TARGET_ROWS_HEIGHT = 600;
-const MAX_LISTED_STRAGGLER_COUNT = 8;
-
-/** A straggler finishes its tasks later than the median worker by a fraction of the build's duration, and by 0.5 s. */
-const STRAGGLER_FRACTION = 0.05;
-const MIN_STRAGGLER_SECONDS = 0.5;
+const MIN_TICK_WIDTH = 60;
+const MAX_TICK_COUNT = 12;
+const EMPTY_PROFILE = { phases: [], nodes: [], incomplete_workers: [] };
 
 /** Every node answers a profile request, so a running build is sampled less often in a larger cluster. */
 const MIN_REFRESH_MILLIS = 2000;
@@ -32,25 +31,23 @@ const tooltip = getElement('timeline-tooltip');
 const order = getElement('timeline-order');
 
 let loaded = { key: null, time: 0 };
-let model = createModel({ phases: [], nodes: [] });
+let model = createModel(EMPTY_PROFILE);
 
 export async function refreshTimeline() {
   const build = getSelectedBuild();
-  if (!build) {
-    return;
-  }
-  const key = `${build.id}/${build.state}`;
+  const key = `${build?.id}/${build?.state}`;
   const refreshMillis = Math.max(MIN_REFRESH_MILLIS, REFRESH_MILLIS_PER_WORKER * model.workers.length);
-  if (key !== loaded.key || (build.state === 'running' && performance.now() - loaded.time > refreshMillis)) {
-    renderProfile(build, await callApi(`builds/${build.id}/profile`));
+  if (key !== loaded.key || (build?.state === 'running' && performance.now() - loaded.time > refreshMillis)) {
+    renderProfile(build, build ? await callApi(`builds/${build.id}/profile`) : EMPTY_PROFILE);
     loaded = { key, time: performance.now() };
   }
 }
 
-export function renderProfile(build, profile) {
+function renderProfile(build, profile) {
   model = createModel(profile);
-  setContent('timeline-title', `build ${build.id} of ${build.dataset}, ${build.state}`);
-  setContent('stragglers', describeStragglers());
+  setContent('timeline-title', build && `build ${build.id} of ${build.dataset}, ${build.state}`);
+  setContent('stragglers', build ? describeStragglers(model) : 'No build is running or committed.');
+  showMessage('timeline-warning', describeMissingData(model));
   setContent('timeline-legend', ...[...KIND_COLORS].reverse().filter(([kind]) => model.kinds.has(kind)).map(([kind, background]) =>
     createElement('span', {}, createElement('i', { style: { background } }), kind)));
   drawTimeline();
@@ -61,49 +58,39 @@ function getEndSeconds(span) {
 }
 
 function getKind(span) {
-  const word = span.name.split(' ')[0];
-  return KIND_COLORS.has(word) ? word : KINDS_OF_PARTITION_TASKS[word] ?? 'Other';
+  const step = getStep(span);
+  return KIND_COLORS.has(step) ? step : KINDS_OF_PARTITION_TASKS[step] ?? 'Other';
 }
 
 function createModel(profile) {
-  const workers = profile.nodes.filter((node) => node.role === 'worker').map((node) => ({
-    name: node.name,
-    spansByKind: Map.groupBy(node.spans, getKind),
-    spans: node.spans,
-    finishSeconds: Math.max(0, ...node.spans.map(getEndSeconds)),
-    cpuSeconds: sumValues(Object.values(node.phases).map((usage) => usage.cpu_seconds)),
-  }));
-  const finishTimes = workers.map((worker) => worker.finishSeconds).filter((seconds) => seconds > 0).sort((a, b) => a - b);
-  const durationSeconds = Math.max(0, ...finishTimes, ...profile.phases.map(getEndSeconds));
-  const medianSeconds = finishTimes[(finishTimes.length - 1) >> 1] ?? 0;
-  for (const worker of workers) {
-    worker.delaySeconds = worker.finishSeconds - medianSeconds;
-    worker.isStraggler = worker.delaySeconds > Math.max(MIN_STRAGGLER_SECONDS, STRAGGLER_FRACTION * durationSeconds);
-  }
+  const nodes = new Map(profile.nodes.filter((node) => node.role === 'worker').map((node) => [node.name, node]));
+  const incompleteNames = new Set(profile.incomplete_workers);
+  const workers = [...new Set([...nodes.keys(), ...incompleteNames])].map((name) => {
+    const { spans = [], phases = {} } = nodes.get(name) ?? {};
+    return {
+      name,
+      spans,
+      spansByKind: Map.groupBy(spans, getKind),
+      finishSeconds: Math.max(0, ...spans.map(getEndSeconds)),
+      cpuSeconds: sumValues(Object.values(phases).map((usage) => usage.cpu_seconds)),
+      isIncomplete: incompleteNames.has(name),
+    };
+  });
+  const durationSeconds = Math.max(0, ...workers.map((worker) => worker.finishSeconds), ...profile.phases.map(getEndSeconds));
   return {
-    workers,
+    ...classifyWorkers(workers, durationSeconds),
     phases: profile.phases,
     durationSeconds,
-    medianSeconds,
     kinds: new Set(workers.flatMap((worker) => [...worker.spansByKind.keys()])),
     rowHeight: Math.max(2, Math.min(22, Math.floor(TARGET_ROWS_HEIGHT / workers.length))),
   };
 }
 
+/** Workers with missing data and stragglers precede the others, so that they are found among hundreds. */
 function compareByFinish(first, second) {
-  return second.finishSeconds - first.finishSeconds;
-}
-
-function describeStragglers() {
-  if (model.medianSeconds === 0) {
-    return 'No tasks are recorded. Nodes keep the tasks of their last four builds in memory.';
-  }
-  const stragglers = model.workers.filter((worker) => worker.isStraggler).sort(compareByFinish);
-  const names = stragglers.slice(0, MAX_LISTED_STRAGGLER_COUNT)
-    .map((worker) => `${worker.name} (+${formatSeconds(worker.delaySeconds)})`);
-  const unlistedCount = stragglers.length - names.length;
-  return `${model.workers.length} workers. The median worker ended its last task at ${formatSeconds(model.medianSeconds)} (dashed line). `
-    + (names.length === 0 ? 'No stragglers.' : `Stragglers: ${names.join(', ')}${unlistedCount > 0 ? ` and ${unlistedCount} more` : ''}.`);
+  return second.isIncomplete - first.isIncomplete
+    || second.isStraggler - first.isStraggler
+    || second.finishSeconds - first.finishSeconds;
 }
 
 function getX(seconds) {
@@ -153,6 +140,9 @@ function drawWorkers(context, getColor) {
   let nextLabelTop = 0;
   model.workers.forEach((worker, row) => {
     const top = PHASE_HEIGHT + row * rowHeight;
+    if (worker.isIncomplete) {
+      drawMissingInterval(context, getColor, worker, top, barHeight);
+    }
     for (const [kind, color] of KIND_COLORS) {
       context.fillStyle = color;
       for (const span of worker.spansByKind.get(kind) ?? []) {
@@ -171,9 +161,24 @@ function drawWorkers(context, getColor) {
   });
 }
 
+/** Shades the time before the first recorded task, which would otherwise look idle. */
+function drawMissingInterval(context, getColor, worker, top, height) {
+  const width = getX(Math.min(model.durationSeconds, ...worker.spans.map((span) => span.start_seconds))) - LABEL_WIDTH;
+  context.fillStyle = getColor('warning');
+  context.fillRect(LABEL_WIDTH - 8, top, 5, height);
+  context.globalAlpha = 0.15;
+  context.fillRect(LABEL_WIDTH, top, width, height);
+  context.globalAlpha = 1;
+  const caption = 'data missing';
+  if (height >= LABEL_HEIGHT && context.measureText(caption).width < width - 8) {
+    context.fillText(caption, LABEL_WIDTH + 4, top + height / 2);
+  }
+}
+
 function drawAxis(context, getColor, bottom) {
-  const magnitude = 10 ** Math.floor(Math.log10(model.durationSeconds / 10));
-  const step = [1, 2, 5, 10].map((factor) => factor * magnitude).find((size) => model.durationSeconds / size <= 12);
+  const minStep = model.durationSeconds / Math.min(MAX_TICK_COUNT, (canvas.clientWidth - LABEL_WIDTH) / MIN_TICK_WIDTH);
+  const magnitude = 10 ** Math.floor(Math.log10(minStep));
+  const step = [1, 2, 5, 10].map((factor) => factor * magnitude).find((size) => size >= minStep);
   context.fillStyle = getColor('muted');
   for (let tick = 0; getX(tick * step) < canvas.clientWidth - 40; tick++) {
     context.fillRect(getX(tick * step), bottom, 1, 5);
@@ -193,7 +198,9 @@ function showTooltip({ offsetX, offsetY }) {
     const seconds = (offsetX - LABEL_WIDTH) / (getX(1) - LABEL_WIDTH);
     const spans = worker.spans.filter((span) => span.start_seconds <= seconds && seconds <= getEndSeconds(span));
     tooltip.textContent = [
-      `${worker.name}: ${formatSeconds(worker.cpuSeconds)} of CPU, last task ended at ${formatSeconds(worker.finishSeconds)}`,
+      worker.isIncomplete
+        ? `${worker.name}: data is missing`
+        : `${worker.name}: ${formatSeconds(worker.cpuSeconds)} of CPU, last task ended at ${formatSeconds(worker.finishSeconds)}`,
       ...spans.slice(0, 8).map((span) => `${span.name}: ${formatSeconds(span.duration_seconds)}`),
     ].join('\n');
     tooltip.style.left = `${Math.min(offsetX + 12, canvas.clientWidth - tooltip.offsetWidth)}px`;

@@ -1,7 +1,7 @@
 // A treemap of one tree node: a tile per child, divided into its own children. An area is proportional to a row count.
 
 import { callApi, getDatasetPath } from './api.js';
-import { createElement, createErrorNotice, createLink, getElement, setContent } from './dom.js';
+import { createElement, createErrorNotice, createLink, createNote, getElement, setContent } from './dom.js';
 import { formatCompactCount, formatCount, sumValues } from './format.js';
 
 const MIN_CAPTION_WIDTH = 44;
@@ -9,23 +9,25 @@ const MIN_CAPTION_HEIGHT = 24;
 
 const map = getElement('tree-map');
 
-/** Identifies the version on display; null after a failure, so that the next refresh tries again. */
+/** Identifies the version on display. */
 let shownKey = null;
+let hasFailed = false;
 let latestRequestNumber = 0;
 
-/** Shows the root of a version, which is a row of the dataset table or undefined, unless that version is on display. */
-export async function showTree(target) {
-  const key = target ? `${target.dataset}/${target.version}/${target.tree_digest}` : '';
-  if (key === shownKey) {
-    return;
-  }
-  shownKey = key;
-  setContent('tree-title', target ? `${target.dataset}, version ${target.version}. Area shows rows; click a tile to descend.` : 'No dataset has a version.');
-  if (target) {
-    await showNode(target, []);
-  } else {
+/** Shows the root of the version that datasets.js has selected, unless that version is on display. */
+export function showTree(target) {
+  const key = target.problem ?? `${target.dataset}/${target.version}/${target.tree_digest}`;
+  const isChanged = key !== shownKey;
+  if (isChanged) {
+    shownKey = key;
     latestRequestNumber++;
-    ['tree-path', 'tree-map', 'tree-details'].forEach((id) => setContent(id));
+    setContent('tree-title', target.problem ?? `${target.dataset}, version ${target.version}. Area shows rows; click a tile to descend.`);
+    setContent('tree-path');
+    setContent('tree-map', target.problem ? null : createNote('Loading…'));
+    setContent('tree-details');
+  }
+  if ((isChanged || hasFailed) && !target.problem) {
+    showNode(target, []);
   }
 }
 
@@ -35,6 +37,7 @@ function fetchNode(target, path) {
 
 async function showNode(target, path) {
   const requestNumber = ++latestRequestNumber;
+  hasFailed = false;
   try {
     const node = await fetchNode(target, path);
     // A child whose shard is unreachable is drawn undivided.
@@ -45,20 +48,21 @@ async function showNode(target, path) {
     }
   } catch (error) {
     if (requestNumber === latestRequestNumber) {
-      shownKey = null;
-      map.replaceChildren(createErrorNotice(error));
+      hasFailed = true;
+      setContent('tree-details');
+      setContent('tree-map', createErrorNotice(error));
     }
   }
 }
 
 function renderNode(target, path, node, childNodes) {
-  getElement('tree-path').replaceChildren(createLink('root', () => showNode(target, [])), ...path.flatMap((index, depth) =>
+  setContent('tree-path', createLink('root', () => showNode(target, [])), ...path.flatMap((index, depth) =>
     ['›', createLink(`child ${index}`, () => showNode(target, path.slice(0, depth + 1)))]));
   const children = node.children.map((child, position) => ({ ...child, children: childNodes[position]?.children ?? [] }));
   const bounds = { x: 0, y: 0, width: map.clientWidth, height: map.clientHeight };
   const tiles = layOutTiles(children, bounds).map((tile) =>
     createTile(tile, bounds, () => showNode(target, [...path, tile.child.index])));
-  map.replaceChildren(...(tiles.length > 0 ? tiles : [createElement('p', { className: 'leaf' }, 'This node is a leaf.')]));
+  setContent('tree-map', ...(tiles.length > 0 ? tiles : [createElement('p', { className: 'leaf' }, 'This node is a leaf.')]));
   setContent('tree-details', [
     `${formatCount(node.row_count)} rows`,
     node.children.length > 0 && `${node.children.length} children`,

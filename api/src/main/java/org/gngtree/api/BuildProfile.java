@@ -3,8 +3,12 @@ package org.gngtree.api;
 import java.util.List;
 import java.util.Map;
 
-/** What each reachable node did during a build. Times are seconds from the start of the earliest span. */
-public record BuildProfile(long buildId, List<Span> phases, List<Node> nodes) {
+/**
+ * What each reachable node did during a build. Times are seconds from the start of the earliest span.
+ *
+ * @param incompleteWorkers the workers whose spans are missing wholly or in part, as after a restart or without a reply
+ */
+public record BuildProfile(long buildId, List<Span> phases, List<Node> nodes, List<String> incompleteWorkers) {
     /** An interval of work, such as a phase or one step of a shard. */
     public record Span(String name, double startSeconds, double durationSeconds) {}
 

@@ -11,13 +11,19 @@ import java.util.List;
 public record ClusterStatus(
         String leader, int replicaCount, List<Node> nodes, int underReplicatedBlobCount, int unavailableBlobCount) {
 
-    /** A registered node. A draining worker can be switched off once {@code blobCount} is 0. */
+    /**
+     * A registered node. A draining worker can be switched off once {@code blobCount} is 0.
+     *
+     * @param heartbeatPending whether {@code alive} is false only because the leader is new, and has neither received
+     *     a heartbeat of the node nor reached its timeout
+     */
     public record Node(
             String name,
             NodeRole role,
             String zone,
             String endpoint,
             boolean alive,
+            boolean heartbeatPending,
             boolean draining,
             int blobCount,
             long usableDiskBytes) {}

@@ -7,23 +7,21 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiJson;
-import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
-import org.gngtree.api.NodeRole;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.TreeNodeStatus;
+import org.gngtree.cli.dashboard.Browser;
 import org.gngtree.client.GngTreeClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -181,7 +179,6 @@ class MonitoringIT {
             browser.awaitText("#latency", "median");
             browser.saveScreenshot("overview");
             assertMarkupStaysText(browser);
-            assertTimelineShowsStragglersAmong400Workers(browser);
             assertThat(browser.takeConsoleMessages()).isEmpty();
             assertThatThrownBy(() -> browser.runScript("document.body.innerHTML = '<b>'"))
                     .hasMessageContaining("TrustedHTML");
@@ -226,7 +223,6 @@ class MonitoringIT {
                         Arrays.stream(expected.ids()).mapToObj(Long::toString).toList());
     }
 
-    /** The new dataset sorts first, so the page selects it without a reload. */
     private static void assertMarkupStaysText(Browser browser) throws InterruptedException {
         long importId =
                 client.beginImport("labelled", new ImportRequest(1, 1), null).id();
@@ -236,6 +232,7 @@ class MonitoringIT {
         client.setSchedule("labelled", new ScheduleRequest("0 2 29 2 *", "Europe/Berlin", null, null), null);
         long id = client.submitBuild("labelled", new BuildRequest(null, null, null), null)
                 .id();
+        browser.clickElement("#datasets [data-key='labelled/1'] button");
         browser.awaitText("#query-title", "labelled, version 1");
         browser.awaitText("#timeline-title", "build " + id + " of labelled, committed");
         browser.awaitText("#schedules", "Europe/Berlin");
@@ -245,29 +242,6 @@ class MonitoringIT {
         browser.clickElement("#query-form .primary");
         browser.awaitText("#answer td", MARKUP);
         assertThat(browser.listTexts("main img")).isEmpty();
-    }
-
-    private static void assertTimelineShowsStragglersAmong400Workers(Browser browser) throws Exception {
-        List<BuildProfile.Node> workers = new ArrayList<>();
-        for (int worker = 0; worker < 400; worker++) {
-            double shardSeconds = worker == 137 ? 9 : 6 + worker * 37 % 100 / 200.0;
-            List<BuildProfile.Span> spans = new ArrayList<>();
-            for (int shard = 0; shard < 8; shard++) {
-                spans.add(new BuildProfile.Span("Pull shard " + shard, shard * shardSeconds, 1));
-                spans.add(new BuildProfile.Span("Build shard " + shard, shard * shardSeconds + 1, shardSeconds - 1));
-            }
-            workers.add(new BuildProfile.Node("worker-" + worker, NodeRole.WORKER, Map.of(), spans));
-        }
-        browser.runScript(
-                "return import('./dashboard/timeline.js').then(module => module.renderProfile({id: 0, dataset: arguments[0], state: 'committed'}, JSON.parse(arguments[1])))",
-                MARKUP,
-                ApiJson.MAPPER.writeValueAsString(
-                        new BuildProfile(0, List.of(new BuildProfile.Span("shards", 0, 72)), workers)));
-
-        browser.awaitText("#stragglers", "Stragglers: worker-137 (+22");
-        browser.awaitText("#timeline-title", MARKUP);
-        assertThat(browser.awaitElement("#timeline").getSize().height).isBetween(800, 900);
-        browser.saveScreenshot("400-workers");
     }
 
     /** Also checks each child against its own description. */

@@ -9,8 +9,9 @@ import org.gngtree.api.BuildProfile;
 import org.gngtree.api.NodeRole;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link BuildProfile} as two tables: the phases, and each worker in each phase. */
-public record ProfileReport(long buildId, List<PhaseRow> phases, List<WorkerRow> workers) {
+/** A {@link BuildProfile} as two tables: the phases, and each worker in each phase. They may lack the incomplete workers. */
+public record ProfileReport(
+        long buildId, List<PhaseRow> phases, List<WorkerRow> workers, List<String> incompleteWorkers) {
     public static ProfileReport create(BuildProfile profile) {
         Map<String, Double> phaseSeconds = new LinkedHashMap<>();
         profile.phases().forEach(phase -> phaseSeconds.merge(phase.name(), phase.durationSeconds(), Double::sum));
@@ -21,7 +22,7 @@ public record ProfileReport(long buildId, List<PhaseRow> phases, List<WorkerRow>
             workers.addAll(rows);
             phases.add(summarizePhase(phase, seconds, rows));
         });
-        return new ProfileReport(profile.buildId(), phases, workers);
+        return new ProfileReport(profile.buildId(), phases, workers, profile.incompleteWorkers());
     }
 
     private static List<WorkerRow> listWorkerRows(BuildProfile profile, String phase) {

@@ -32,7 +32,8 @@ class BuildProfileOutputTest {
                             Map.of("scan", new Usage(1, 0.25, 0, 0), "shards", new Usage(2, 2, 8_000_000, 0)),
                             List.of(new Span("Build", 2, 2), new Span("Pull", 1, 2), new Span("Write", 3, 1))),
                     new BuildProfile.Node(
-                            "worker-1", NodeRole.WORKER, Map.of("shards", new Usage(4, 0, 1, 5)), List.of())));
+                            "worker-1", NodeRole.WORKER, Map.of("shards", new Usage(4, 0, 1, 5)), List.of())),
+            List.of("worker-1"));
 
     @Test
     void summarizesEachPhaseOverTheWorkers() {
@@ -44,6 +45,7 @@ class BuildProfileOutputTest {
                         new ProfileReport.PhaseRow("shards", 4, 3, 4, 1, 8_000_001, "worker-1"),
                         new ProfileReport.PhaseRow("commit", 0, 0, 0, 0, 0, null));
         assertThat(report.workers()).hasSize(3);
+        assertThat(report.incompleteWorkers()).containsExactly("worker-1");
     }
 
     @Test

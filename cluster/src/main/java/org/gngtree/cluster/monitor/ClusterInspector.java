@@ -1,25 +1,38 @@
 package org.gngtree.cluster.monitor;
 
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.cluster.storage.ReplicaHealth;
 
 /** Describes the leader's view of nodes and replicas. */
 public final class ClusterInspector {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    /** The time that a node gets, beyond its heartbeat interval, to find a new leader. */
+    private static final Duration LEADER_DISCOVERY_DELAY = Duration.ofMillis(500);
+
     private ClusterInspector() {}
 
-    public static ClusterStatus describeCluster(String leaderName, Leadership leadership, BlobReplicator replicator) {
+    /** A new leader first waits up to one heartbeat interval, so that it does not report healthy nodes as down. */
+    public static ClusterStatus describeCluster(NodeContext node, Leadership leadership, BlobReplicator replicator) {
+        Set<String> pendingNodes = awaitHeartbeats(node, leadership);
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
@@ -32,22 +45,43 @@ public final class ClusterInspector {
             unavailableCount += health.isReadable(blob) ? 0 : 1;
         }
         List<ClusterStatus.Node> nodes = catalog.members().values().stream()
-                .map(member -> describeMember(leadership, member, blobCounts))
+                .map(member -> describeMember(leadership, member, blobCounts, pendingNodes))
                 .toList();
         return new ClusterStatus(
-                leaderName, placement.getReplicaCount(), nodes, underReplicatedCount, unavailableCount);
+                node.getName(), placement.getReplicaCount(), nodes, underReplicatedCount, unavailableCount);
+    }
+
+    /** Returns the nodes that still have neither sent a heartbeat in this term nor timed out. */
+    private static Set<String> awaitHeartbeats(NodeContext node, Leadership leadership) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        Set<String> pendingNodes =
+                new HashSet<>(leadership.getCatalog().members().keySet());
+        Duration timeout = Heartbeat.getInterval(pendingNodes.size()).plus(LEADER_DISCOVERY_DELAY);
+        while (true) {
+            pendingNodes.removeIf(name ->
+                    leadership.isSilent(name) || leadership.findHeartbeat(name).isPresent());
+            if (pendingNodes.isEmpty() || node.tasks().hasElapsed(startNanoTime, timeout)) {
+                return pendingNodes;
+            }
+            node.tasks().sleep(POLL_INTERVAL);
+            if (!leadership.isCurrent()) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " is no longer the leader");
+            }
+        }
     }
 
     private static ClusterStatus.Node describeMember(
-            Leadership leadership, Member member, Map<String, Integer> blobCounts) {
+            Leadership leadership, Member member, Map<String, Integer> blobCounts, Set<String> pendingNodes) {
         NodeDescriptor descriptor = member.descriptor();
-        Optional<Heartbeat> heartbeat = leadership.findHeartbeat(descriptor.name());
+        boolean isPending = pendingNodes.contains(descriptor.name());
+        Optional<Heartbeat> heartbeat = isPending ? Optional.empty() : leadership.findHeartbeat(descriptor.name());
         return new ClusterStatus.Node(
                 descriptor.name(),
                 descriptor.role(),
                 descriptor.zone(),
                 descriptor.endpoint(),
                 heartbeat.isPresent(),
+                isPending,
                 member.draining(),
                 blobCounts.getOrDefault(descriptor.name(), 0),
                 heartbeat.map(Heartbeat::usableDiskBytes).orElse(0L));

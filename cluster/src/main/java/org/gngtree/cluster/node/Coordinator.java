@@ -63,7 +63,7 @@ final class Coordinator {
         rpc.registerHandler(LeaderMethods.SUBMIT, request -> requireLeadership().appendCommand(request.command()));
         rpc.registerHandler(
                 LeaderMethods.GET_STATUS,
-                request -> ClusterInspector.describeCluster(node.getName(), requireLeadership(), replicator));
+                request -> ClusterInspector.describeCluster(node, requireLeadership(), replicator));
         rpc.registerHandler(
                 LeaderMethods.REMOVE_NODE, command -> requireLeadership().removeNode(command));
     }

@@ -2,6 +2,7 @@ package org.gngtree.cluster.profile;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -27,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Collects the recordings of all reachable nodes. Times travel relative to the present, so no clocks need agree. */
 public final class BuildProfiler {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
-    private static final RpcMethod<Long, Interval[]> READ_PHASES =
-            RpcMethod.define("profile.phases", RpcMethod.Purpose.CONTROL, TIMEOUT, Long.class, Interval[].class);
+    private static final RpcMethod<Long, LeaderRecord> READ_PHASES =
+            RpcMethod.define("profile.phases", RpcMethod.Purpose.CONTROL, TIMEOUT, Long.class, LeaderRecord.class);
     private static final RpcMethod<Request, Reply> READ_USAGE =
             RpcMethod.define("profile.usage", RpcMethod.Purpose.CONTROL, TIMEOUT, Request.class, Reply.class);
     private static final HedgePolicy STRAGGLER_POLICY = new HedgePolicy(Duration.ofSeconds(1), 4, TIMEOUT);
@@ -41,33 +44,37 @@ public final class BuildProfiler {
         this.recorder = recorder;
         node.rpc()
                 .registerHandler(
-                        READ_PHASES, buildId -> recorder.getPhases(buildId).toArray(Interval[]::new));
+                        READ_PHASES,
+                        buildId -> new LeaderRecord(recorder.getPhases(buildId), recorder.getWorkers(buildId)));
         node.rpc()
                 .registerHandler(
                         READ_USAGE,
                         request -> new Reply(
                                 recorder.measurePhases(request.buildId(), request.phases()),
                                 request.includesSpans() ? recorder.getSpans(request.buildId()) : List.of(),
+                                recorder.getCoveredNanos(request.buildId()),
                                 node.rpc().getTrafficMeter().getBytes(request.buildId())));
     }
 
-    /** Returns the profile of a running or recent build. A node that has restarted since contributes nothing. */
+    /** Returns the profile of a running or recent build. It names the workers whose spans are missing. */
     public BuildProfile collectProfile(long buildId) {
         Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireBuild(buildId));
-        List<Interval> phases = callNodes(
-                        NodeRole.COORDINATOR,
-                        name -> toLocalTime(List.of(node.peers().callNode(name, READ_PHASES, buildId))))
-                .values()
-                .stream()
-                .flatMap(List::stream)
+        Collection<LeaderRecord> leaderRecords = callNodes(NodeRole.COORDINATOR, name -> {
+                    LeaderRecord reply = node.peers().callNode(name, READ_PHASES, buildId);
+                    return new LeaderRecord(toLocalTime(reply.phases()), reply.workers());
+                })
+                .values();
+        List<Interval> phases = leaderRecords.stream()
+                .flatMap(leaderRecord -> leaderRecord.phases().stream())
                 .sorted(Comparator.comparingLong(Interval::startNanoTime))
                 .toList();
+        long requestNanoTime = node.scheduler().getNanoTime();
         SortedMap<String, Reply> replies = readUsage(buildId, phases, true);
         long originNanoTime = Stream.concat(
                         phases.stream(), replies.values().stream().flatMap(reply -> reply.spans().stream()))
                 .mapToLong(Interval::startNanoTime)
                 .min()
-                .orElse(0);
+                .orElse(requestNanoTime);
         List<BuildProfile.Node> nodes = new ArrayList<>();
         catalog.members()
                 .forEach((name, member) -> Optional.ofNullable(replies.get(name))
@@ -76,7 +83,27 @@ public final class BuildProfiler {
                                 member.descriptor().role(),
                                 reply.phases(),
                                 toSpans(reply.spans(), originNanoTime)))));
-        return new BuildProfile(buildId, toSpans(phases, originNanoTime), nodes);
+        long buildAgeNanos = requestNanoTime - originNanoTime;
+        List<String> incompleteWorkers = listParticipants(catalog, leaderRecords).stream()
+                .filter(name -> Optional.ofNullable(replies.get(name))
+                                .map(Reply::coveredNanos)
+                                .orElse(0L)
+                        < buildAgeNanos)
+                .toList();
+        return new BuildProfile(buildId, toSpans(phases, originNanoTime), nodes, incompleteWorkers);
+    }
+
+    /** Returns the workers that were up during a build, or all workers if none of its leaders has a record. */
+    private static SortedSet<String> listParticipants(Catalog catalog, Collection<LeaderRecord> leaderRecords) {
+        SortedSet<String> workers = new TreeSet<>();
+        leaderRecords.forEach(leaderRecord -> workers.addAll(leaderRecord.workers()));
+        if (workers.isEmpty()) {
+            catalog.members().values().stream()
+                    .map(Member::descriptor)
+                    .filter(descriptor -> descriptor.role() == NodeRole.WORKER)
+                    .forEach(descriptor -> workers.add(descriptor.name()));
+        }
+        return workers;
     }
 
     /** Returns the totals for the status of the build that this node leads. */
@@ -129,7 +156,7 @@ public final class BuildProfiler {
             List<Interval> relativePhases =
                     phases.stream().map(phase -> phase.shiftBy(-nanoTime)).toList();
             Reply reply = node.peers().callNode(name, READ_USAGE, new Request(buildId, relativePhases, includesSpans));
-            return new Reply(reply.phases(), toLocalTime(reply.spans()), reply.networkBytes());
+            return new Reply(reply.phases(), toLocalTime(reply.spans()), reply.coveredNanos(), reply.networkBytes());
         });
     }
 
@@ -160,8 +187,13 @@ public final class BuildProfiler {
     /** The bytes of a build by purpose, and the usage of its workers by phase. */
     public record Summary(Map<String, Long> networkBytes, Map<String, BuildProfile.PhaseUsage> phaseUsage) {}
 
+    private record LeaderRecord(List<Interval> phases, List<String> workers) {}
+
     private record Request(long buildId, List<Interval> phases, boolean includesSpans) {}
 
     private record Reply(
-            Map<String, BuildProfile.Usage> phases, List<Interval> spans, SortedMap<String, Long> networkBytes) {}
+            Map<String, BuildProfile.Usage> phases,
+            List<Interval> spans,
+            long coveredNanos,
+            SortedMap<String, Long> networkBytes) {}
 }

@@ -6,10 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -21,34 +24,44 @@ public final class BuildRecorder {
     private static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     private final NodeContext node;
+    private final long creationNanoTime;
     private final NavigableMap<Long, Recording> recordings = new TreeMap<>();
 
     public BuildRecorder(NodeContext node) {
         this.node = node;
+        this.creationNanoTime = node.scheduler().getNanoTime();
     }
 
     /** Runs {@code work} and records it as a span. */
     public <T> T recordSpan(long buildId, String name, Supplier<T> work) {
         long startNanoTime = node.scheduler().getNanoTime();
+        Interval openSpan = new Interval(name, startNanoTime, startNanoTime);
+        beginSpan(buildId, openSpan);
         takeSample(buildId);
         try {
             return work.get();
         } finally {
             takeSample(buildId);
-            addSpan(buildId, new Interval(name, startNanoTime, node.scheduler().getNanoTime()));
+            endSpan(buildId, openSpan);
         }
     }
 
     /** Records that the leader is in {@code phase}, and was in the previous phase until now. */
     public synchronized void recordPhase(long buildId, String phase) {
-        List<Interval> phases = getRecording(buildId).phases;
+        Recording recording = getRecording(buildId);
+        List<Interval> phases = recording.phases;
         long nanoTime = node.scheduler().getNanoTime();
         if (!phases.isEmpty()) {
-            Interval last = phases.removeLast();
-            phases.add(new Interval(last.name(), last.startNanoTime(), nanoTime));
+            phases.add(phases.removeLast().extendTo(nanoTime));
         }
         if ((phases.isEmpty() || !phases.getLast().name().equals(phase)) && phases.size() < MAX_ENTRY_COUNT) {
             phases.add(new Interval(phase, nanoTime, nanoTime));
+            node.getCatalog().members().forEach((name, member) -> {
+                if (member.descriptor().role() == NodeRole.WORKER
+                        && !node.catalogClient().isSilent(name)) {
+                    recording.workers.add(name);
+                }
+            });
         }
     }
 
@@ -65,12 +78,31 @@ public final class BuildRecorder {
         return shiftToPresent(recordings.getOrDefault(buildId, new Recording()).phases);
     }
 
-    /** Returns the spans of this node, relative to the present. */
-    synchronized List<Interval> getSpans(long buildId) {
-        return shiftToPresent(recordings.getOrDefault(buildId, new Recording()).spans);
+    /** Returns the workers that were up at the start of a phase that this node led. */
+    synchronized List<String> getWorkers(long buildId) {
+        return List.copyOf(recordings.getOrDefault(buildId, new Recording()).workers);
     }
 
-    /** Returns the usage of this node in each of {@code phases}, which are relative to the present. */
+    /** Returns the spans of this node, relative to the present. Unfinished work ends at the present. */
+    synchronized List<Interval> getSpans(long buildId) {
+        Recording recording = recordings.getOrDefault(buildId, new Recording());
+        List<Interval> spans = new ArrayList<>(recording.spans);
+        long nanoTime = node.scheduler().getNanoTime();
+        recording.openSpans.forEach(span -> spans.add(span.extendTo(nanoTime)));
+        return shiftToPresent(spans);
+    }
+
+    /** Returns for how long before the present no span of the build is missing: the uptime, unless some were dropped. */
+    synchronized long getCoveredNanos(long buildId) {
+        boolean isEvicted = recordings.size() == MAX_BUILD_COUNT && buildId < recordings.firstKey();
+        boolean isFull = recordings.getOrDefault(buildId, new Recording()).spans.size() == MAX_ENTRY_COUNT;
+        return isEvicted || isFull ? 0 : node.scheduler().getNanoTime() - creationNanoTime;
+    }
+
+    /**
+     * Returns the usage of this node in each of {@code phases}, which are relative to the present. Phases that began
+     * before this process are omitted, because their idle time of 0 would make it the busiest worker.
+     */
     public Map<String, BuildProfile.Usage> measurePhases(long buildId, List<Interval> phases) {
         if (node.getCatalog().isOwnerActive(buildId)) {
             takeSample(buildId);
@@ -79,6 +111,9 @@ public final class BuildRecorder {
         Map<String, BuildProfile.Usage> usages = new LinkedHashMap<>();
         long nanoTime = node.scheduler().getNanoTime();
         for (Interval phase : samples.isEmpty() ? List.<Interval>of() : phases) {
+            if (nanoTime + phase.startNanoTime() - creationNanoTime < 0) {
+                continue;
+            }
             usages.merge(
                     phase.name(),
                     UsageSample.measureUsage(samples, nanoTime + phase.startNanoTime(), nanoTime + phase.endNanoTime()),
@@ -96,10 +131,15 @@ public final class BuildRecorder {
         return intervals.stream().map(interval -> interval.shiftBy(-nanoTime)).toList();
     }
 
-    private synchronized void addSpan(long buildId, Interval span) {
-        List<Interval> spans = getRecording(buildId).spans;
-        if (spans.size() < MAX_ENTRY_COUNT) {
-            spans.add(span);
+    private synchronized void beginSpan(long buildId, Interval openSpan) {
+        getRecording(buildId).openSpans.add(openSpan);
+    }
+
+    private synchronized void endSpan(long buildId, Interval openSpan) {
+        Recording recording = getRecording(buildId);
+        recording.openSpans.remove(openSpan);
+        if (recording.spans.size() < MAX_ENTRY_COUNT) {
+            recording.spans.add(openSpan.extendTo(node.scheduler().getNanoTime()));
         }
     }
 
@@ -130,6 +170,8 @@ public final class BuildRecorder {
     private static final class Recording {
         private final List<Interval> phases = new ArrayList<>();
         private final List<Interval> spans = new ArrayList<>();
+        private final List<Interval> openSpans = new ArrayList<>();
+        private final Set<String> workers = new TreeSet<>();
         private final List<UsageSample> samples = new ArrayList<>();
     }
 }

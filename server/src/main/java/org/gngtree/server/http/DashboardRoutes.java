@@ -23,7 +23,10 @@ final class DashboardRoutes {
             "latency.js",
             "datasets.js",
             "tree.js",
-            "query.js");
+            "query.js",
+            "vector.js",
+            "stragglers.js",
+            "setup.js");
     private static final Map<String, String> CONTENT_TYPES = Map.of(
             "html", "text/html; charset=utf-8",
             "css", "text/css; charset=utf-8",

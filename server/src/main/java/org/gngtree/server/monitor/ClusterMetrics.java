@@ -55,8 +55,13 @@ final class ClusterMetrics {
                 "gngtree.blobs.unavailable", "Files with no replica on a live worker", cluster.unavailableBlobCount());
         for (ClusterStatus.Node node : cluster.nodes()) {
             String[] tags = {"node", node.name(), "role", formatConstant(node.role())};
-            gauges.addFlag(
-                    "gngtree.member.alive", "Whether the leader receives the node's heartbeats", node.alive(), tags);
+            if (!node.heartbeatPending()) {
+                gauges.addFlag(
+                        "gngtree.member.alive",
+                        "Whether the leader receives the node's heartbeats",
+                        node.alive(),
+                        tags);
+            }
             if (node.role() == NodeRole.WORKER) {
                 gauges.addFlag(
                         "gngtree.member.draining", "Whether data is moving off the worker", node.draining(), tags);
@@ -65,6 +70,8 @@ final class ClusterMetrics {
                         "The files that the catalog lists for the worker",
                         node.blobCount(),
                         tags);
+            }
+            if (node.role() == NodeRole.WORKER && !node.heartbeatPending()) {
                 gauges.addValue(
                         "gngtree.member.usable.disk.bytes",
                         "The free disk space that the worker last reported",
@@ -130,7 +137,7 @@ final class ClusterMetrics {
                         tags);
                 gauges.addValue(
                         "gngtree.version.build.duration.seconds",
-                        "The time that its build took",
+                        "The time from the submission of that build to its commit, the wait in the queue included",
                         build.elapsedSeconds(),
                         tags);
             }

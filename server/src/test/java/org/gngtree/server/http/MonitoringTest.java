@@ -97,8 +97,10 @@ class MonitoringTest {
     @Test
     void exportsTheStateOfTheClusterOnTheLeader() {
         setNodeStatus(true, true);
-        var worker = new ClusterStatus.Node("worker-0", NodeRole.WORKER, "a", "", false, false, 4, 5000);
-        fixture.results.put("getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker), 2, 1));
+        var worker = new ClusterStatus.Node("worker-0", NodeRole.WORKER, "a", "", false, false, false, 4, 5000);
+        var pendingWorker = new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0);
+        fixture.results.put(
+                "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1));
         fixture.results.put(
                 "listDatasets",
                 List.of(new DatasetStatus("d", 2, 90, 2, List.of(new DatasetStatus.Version(6, 1, 80, "")))));
@@ -133,6 +135,7 @@ class MonitoringTest {
                         "gngtree_blobs_under_replicated 2.0",
                         "gngtree_member_alive{node=\"worker-0\",role=\"worker\"} 0.0",
                         "gngtree_member_usable_disk_bytes{node=\"worker-0\",role=\"worker\"} 5000.0")
+                .doesNotContain("alive{node=\"worker-1", "disk_bytes{node=\"worker-1")
                 .containsPattern("gngtree_build_age_seconds\\{state=\"running\"} 1\\d\\d\\d\\.");
 
         failCall("listBuilds");

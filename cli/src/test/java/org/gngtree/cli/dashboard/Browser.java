@@ -1,4 +1,4 @@
-package org.gngtree.cli;
+package org.gngtree.cli.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -22,14 +23,16 @@ import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium. Elements are named by CSS selectors. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
+    static final int DESKTOP_WIDTH = 1400;
+    private static final int WINDOW_HEIGHT = 2400;
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ChromeDriver driver;
 
     /** Skips the test unless {@code chromium} and {@code chromedriver} are on PATH. */
-    Browser(Path profileDirectory) {
+    public Browser(Path profileDirectory) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(findProgram("chromium"))
                 .addArguments(
@@ -41,7 +44,7 @@ final class Browser implements AutoCloseable {
                         "--disable-component-update",
                         "--disable-sync",
                         "--disable-dev-shm-usage",
-                        "--window-size=1400,1700",
+                        "--window-size=" + DESKTOP_WIDTH + "," + WINDOW_HEIGHT,
                         "--user-data-dir=" + profileDirectory);
         if (new UnixSystem().getUid() == 0) {
             options.addArguments("--no-sandbox");
@@ -55,60 +58,75 @@ final class Browser implements AutoCloseable {
                 options);
     }
 
-    void openPage(String url) {
+    public void openPage(String url) {
         driver.get(url);
     }
 
-    void clickElement(String selector) throws InterruptedException {
+    public void clickElement(String selector) throws InterruptedException {
         awaitElement(selector).click();
     }
 
-    void selectOption(String value) {
+    public void selectOption(String value) {
         driver.findElement(By.cssSelector("option[value=" + value + "]")).click();
     }
 
-    void typeText(String selector, String text) throws InterruptedException {
+    public void typeText(String selector, String text) throws InterruptedException {
         WebElement element = awaitElement(selector);
         element.clear();
         element.sendKeys(text);
     }
 
-    WebElement awaitElement(String selector) throws InterruptedException {
+    /** Replaces the text of a field in one input event. Unlike typed text, it may contain tabs. */
+    void pasteText(String selector, String text) {
+        runScript(
+                "document.querySelector(arguments[0]).select(); document.execCommand('insertText', false, arguments[1])",
+                selector,
+                text);
+    }
+
+    /** Emulates the width, because a window cannot be as narrow as a phone. */
+    void setViewportWidth(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", WINDOW_HEIGHT, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    public WebElement awaitElement(String selector) throws InterruptedException {
         waitUntil(() -> isVisible(selector));
         assertThat(isVisible(selector)).as("%s is visible", selector).isTrue();
         return driver.findElement(By.cssSelector(selector));
     }
 
-    void awaitText(String selector, String expectedText) throws InterruptedException {
+    public void awaitText(String selector, String expectedText) throws InterruptedException {
         waitUntil(() -> String.join("\n", listTexts(selector)).contains(expectedText));
         assertThat(String.join("\n", listTexts(selector))).as(selector).contains(expectedText);
     }
 
-    boolean isVisible(String selector) {
+    public boolean isVisible(String selector) {
         return Boolean.TRUE.equals(
                 runScript("return document.querySelector(arguments[0])?.checkVisibility()", selector));
     }
 
-    List<String> listTexts(String selector) {
+    public List<String> listTexts(String selector) {
         var texts = (List<?>) runScript(
                 "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)", selector);
         return texts.stream().map(String::valueOf).toList();
     }
 
     /** Runs the body of a function, and returns its result once a returned promise has settled. */
-    Object runScript(String script, Object... arguments) {
+    public Object runScript(String script, Object... arguments) {
         return driver.executeScript(script, arguments);
     }
 
     /** Returns the messages since the previous call. They include exceptions and Content-Security-Policy violations. */
-    List<String> takeConsoleMessages() {
+    public List<String> takeConsoleMessages() {
         return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
                 .map(LogEntry::getMessage)
                 .toList();
     }
 
-    void saveScreenshot(String name) throws IOException {
-        Path directory = Files.createDirectories(Launcher.DISTRIBUTION_DIRECTORY.resolve("screenshots"));
+    public void saveScreenshot(String name) throws IOException {
+        Path directory = Files.createDirectories(Path.of("target", "screenshots"));
         Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
     }
 
@@ -118,7 +136,7 @@ final class Browser implements AutoCloseable {
     }
 
     /** Returns after the timeout too, so that the caller's assertion reports the actual state. */
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean() && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
             Thread.sleep(POLL_INTERVAL);

@@ -1,0 +1,193 @@
+package org.gngtree.cli.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gngtree.cli.dashboard.ScriptedApi.formatAnswer;
+import static org.gngtree.cli.dashboard.ScriptedApi.formatDataset;
+
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.ErrorCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The query form must search what it shows, and show an answer only beside the query that produced it. */
+class QueryFormIT extends DashboardFixture {
+    private static final String HIT_IDS = "#answer td:first-child";
+
+    @Test
+    void followsTheLatestVersionAfterAClickOnIt() throws InterruptedException {
+        openDashboard();
+        selectVersion(1);
+        api.setDatasets(formatDataset("prints", 2, 1, 2));
+        refreshUntil("#query-title", "prints, version 2");
+        browser.awaitText("#tree-title", "prints, version 2");
+    }
+
+    @Test
+    void searchesAVersionThatThePageHasNotListedYet() throws InterruptedException {
+        openForm();
+        api.setReply("runQuery", formatAnswer(2, 8));
+        searchVector("1 2", "from version 2");
+        assertThat(api.queries.getLast().request().version()).isNull();
+    }
+
+    @Test
+    void marksAnAnswerOnceANewerVersionExists() throws InterruptedException {
+        openForm();
+        searchVector("1 2", "from version 1");
+        api.setDatasets(formatDataset("prints", 2, 1, 2));
+        refreshUntil("#query-warning", "This answer is from version 1. Search again to use version 2.");
+        api.setReply("runQuery", formatAnswer(2, 8));
+        searchVector("1 2", "from version 2");
+        assertThat(browser.isVisible("#query-warning")).isFalse();
+    }
+
+    @Test
+    void keepsAnOlderVersionSelectedEvenAfterItsRemoval() throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 2, 1, 2));
+        openDashboard();
+        selectVersion(2);
+        browser.awaitText("#query-warning", "Searches use version 1, but the latest is version 2.");
+        api.setDatasets(formatDataset("prints", 2, 2, 3));
+        api.setError("runQuery", ErrorCode.NOT_FOUND, "no version 1");
+        refreshUntil("#query-warning", "Version 1 of prints is no longer retained");
+        searchVector("1 2", "no version 1");
+        assertThat(api.queries.getLast().request().version()).isEqualTo(1);
+    }
+
+    @Test
+    void neverSwitchesTheDatasetByItself() throws InterruptedException {
+        openForm();
+        api.setDatasets(formatDataset("faces", 2, 1), formatDataset("prints", 2, 1));
+        refreshUntil("#datasets", "faces");
+        searchVector("1 2", "from version 1");
+
+        api.setDatasets(formatDataset("faces", 2, 1));
+        api.setError("runQuery", ErrorCode.NOT_FOUND, "no such dataset");
+        refreshUntil("#query-warning", "Dataset prints does not exist");
+        assertThat(browser.listTexts(HIT_IDS)).isEmpty();
+        searchVector("1 2", "no such dataset");
+        assertThat(api.queries).extracting(ScriptedApi.Query::dataset).containsExactly("prints", "prints");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"version", "dataset", "vector", "k", "type", "random"})
+    void removesTheAnswerWhenTheQueryChanges(String change) throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 2, 1, 2), formatDataset("textures", 2, 1));
+        openForm();
+        searchVector("1 2", "from version");
+        switch (change) {
+            case "version" -> selectVersion(2);
+            case "dataset" -> selectVersion(3);
+            case "type" -> browser.selectOption("radius");
+            case "random" -> browser.clickElement("#random-query");
+            default -> browser.typeText("[name=" + change + "]", "3");
+        }
+        assertThat(browser.listTexts("#answer")).containsExactly("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresALateAnswer(boolean changesDataset) throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 2, 1), formatDataset("textures", 2, 1));
+        openForm();
+        browser.runScript("""
+                const fetchOriginal = fetch;
+                window.replies = [];
+                window.fetch = (...parameters) => {
+                  const response = fetchOriginal(...parameters);
+                  replies.push(response.then((reply) => reply.clone().text()).catch(() => null));
+                  return response;
+                };""");
+        CompletableFuture<String> lateAnswer = api.deferReply("runQuery");
+        searchVector("1 2", "Searching");
+        Browser.waitUntil(() -> !api.queries.isEmpty());
+        if (changesDataset) {
+            selectVersion(2);
+        } else {
+            api.setReply("runQuery", formatAnswer(1, 8));
+            searchVector("3 4", "from version 1");
+        }
+        lateAnswer.complete(formatAnswer(1, 7));
+        browser.runScript("return Promise.all(replies).then(() => new Promise((resolve) => setTimeout(resolve, 100)))");
+        assertThat(String.join(",", browser.listTexts(HIT_IDS))).isEqualTo(changesDataset ? "" : "8");
+    }
+
+    @Test
+    void removesTheTreeOfThePreviousDatasetAtOnce() throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 2, 1), formatDataset("textures", 2, 1));
+        openDashboard();
+        browser.awaitText("#tree-details", "10 rows");
+        CompletableFuture<String> root = api.deferReply("getTreeNode");
+        selectVersion(2);
+        assertThat(browser.listTexts("#tree-map .tile, #tree-details")).containsExactly("");
+        root.complete("{row_count: 3, children: []}");
+        browser.awaitText("#tree-details", "3 rows");
+    }
+
+    @Test
+    void searchesWithoutALeader() throws InterruptedException {
+        api.setError("listDatasets", ErrorCode.UNAVAILABLE, "no leader is available");
+        openDashboard();
+        browser.awaitText("#alert", "no leader is available");
+        searchVector("1 2", "Enter the name of a dataset.");
+        browser.typeText("#dataset-name", "textures");
+        searchVector("1 2", "from version 1");
+        assertThat(api.queries).extracting(ScriptedApi.Query::dataset).containsExactly("textures");
+
+        api.setDatasets(formatDataset("prints", 2, 1), formatDataset("textures", 2, 1));
+        refreshUntil("#query-title", "textures, version 1");
+        assertThat(browser.listTexts(HIT_IDS)).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0,5;-1,25",
+                "0,5\t-1,25\n",
+                "5,0E-01\n-1,25",
+                "\"0,5\",\"-1,25\"",
+                "0.5,-1.25,",
+                "[[ 0.5  \u22121.25]]",
+                "array([ 0.5 ,\n       -1.25], shape=(2,), dtype=float32)",
+                "[np.float32(0.5), np.float32(-1.25)]",
+                "tensor([ 0.5000, -1.2500], device='cuda:0', grad_fn=<SelectBackward0>)"
+            })
+    void readsAPastedVector(String text) throws InterruptedException {
+        openForm();
+        searchVector(text, "from version 1");
+        assertThat(api.queries.getLast().request().vector()).containsExactly(0.5, -1.25);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0,5;1,25           | vector [0.5, 1.25] has dimension 2, but prints has dimension 4
+            0,5, 1,25          | a comma in '0,5,' may be a decimal comma or a separator
+            1.234,5;2;3        | a comma in '1.234,5' may be a decimal comma or a separator
+            1,2,,3,4           | vector has no value at index 2
+            [[1, 2], [3, 4]]   | vector has several rows
+            [1, 2, ..., 3, 4]  | vector is abbreviated
+            """)
+    void refusesAVectorThatItCouldMisread(String text, String expectedMessage) throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 4, 1));
+        openForm();
+        searchVector(text, expectedMessage);
+        assertThat(api.queries).isEmpty();
+    }
+
+    private void openForm() throws InterruptedException {
+        openDashboard();
+        browser.awaitText("#tree-details", "10 rows");
+    }
+
+    private void selectVersion(int rowNumber) throws InterruptedException {
+        browser.clickElement("#datasets tr:nth-child(" + rowNumber + ") button");
+    }
+
+    private void searchVector(String text, String expectedAnswer) throws InterruptedException {
+        browser.pasteText("[name=vector]", text);
+        browser.clickElement("#query-form .primary");
+        browser.awaitText("#answer", expectedAnswer);
+    }
+}
