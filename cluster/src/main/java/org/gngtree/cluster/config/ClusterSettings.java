@@ -3,13 +3,14 @@ package org.gngtree.cluster.config;
 import java.time.Duration;
 import java.util.List;
 import org.gngtree.api.ImportSession;
+import org.gngtree.cluster.runtime.MemoryPool;
 
 /**
  * The settings of a node. None of them affects the tree.
  *
  * @param coordinatorAddresses transport addresses at which the node first looks for the leader
  * @param initialWorkerCount the configured number of workers, which caps the replica count
- * @param memoryBytes the heap size, from which the build and cache budgets derive
+ * @param memoryBytes the heap size, which {@link MemoryPool} divides
  * @param maxChunkBytes the largest chunk of a dataset
  * @param maxSubtreeBytes the largest subtree that one worker builds, and the target size of a shard
  * @param transferBytes the target size of one bulk message
@@ -37,7 +38,7 @@ public record ClusterSettings(
                 initialWorkerCount,
                 memoryBytes,
                 ImportSession.MAX_CHUNK_BYTES,
-                Math.min(128L << 20, memoryBytes / 16),
+                Math.min(128L << 20, (long) (memoryBytes * MemoryPool.SUBTREE_FRACTION)),
                 2 << 20,
                 8,
                 Duration.ofMinutes(5),

@@ -4,6 +4,8 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -14,6 +16,7 @@ public record NodeContext(
         ClusterSettings settings,
         Scheduler scheduler,
         Tasks tasks,
+        MemoryBudget memory,
         Rpc rpc,
         CatalogClient catalogClient,
         Peers peers) {
@@ -21,11 +24,12 @@ public record NodeContext(
     public static NodeContext create(NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime) {
         Scheduler scheduler = runtime.scheduler();
         Tasks tasks = new Tasks(scheduler);
+        MemoryBudget memory = new MemoryBudget(scheduler, settings.memoryBytes());
         Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks);
         CatalogClient catalogClient = new CatalogClient(
                 settings.coordinatorAddresses(), scheduler, rpc, new HistoryMarker(runtime.disk(), scheduler));
         return new NodeContext(
-                self, settings, scheduler, tasks, rpc, catalogClient, new Peers(scheduler, rpc, catalogClient));
+                self, settings, scheduler, tasks, memory, rpc, catalogClient, new Peers(scheduler, rpc, catalogClient));
     }
 
     public String getName() {
@@ -39,7 +43,7 @@ public record NodeContext(
 
     /** Returns how many memory-intensive tasks run at once: one more than the cores, to overlap them with transfers. */
     public int getTaskSlotCount() {
-        long affordableCount = settings.memoryBytes() / 8 / settings.maxSubtreeBytes();
+        long affordableCount = memory.getLimitBytes(MemoryPool.BUILD_TASKS) / settings.maxSubtreeBytes();
         return Math.clamp(affordableCount, 1, scheduler.getCoreCount() + 1);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.data.ByteSource;
@@ -18,9 +19,6 @@ import org.gngtree.core.data.ByteSource;
  * touch so few rows that they would take hours to fill it. Used by one thread.
  */
 final class RowPreloader {
-    /** The heap takes 55% of the machine's memory, and about this multiple of it is left for the page cache. */
-    private static final double CACHE_BYTES_PER_HEAP_BYTE = 0.5;
-
     /** One unit of background work, after which build tasks and large queries get their turn. */
     private static final int STEP_BYTES = 32 << 20;
 
@@ -47,7 +45,7 @@ final class RowPreloader {
                 .toList();
         fileSizes.keySet().retainAll(names);
         loadedNames.retainAll(names);
-        long freeBytes = (long) (node.settings().memoryBytes() * CACHE_BYTES_PER_HEAP_BYTE);
+        long freeBytes = node.memory().getFractionBytes(MemoryPool.PAGE_CACHE_FRACTION);
         for (String name : names) {
             long size = fileSizes.computeIfAbsent(
                     name, _ -> store.readBlob(name, Scheduler.WorkClass.DISK, ByteSource::getSize));

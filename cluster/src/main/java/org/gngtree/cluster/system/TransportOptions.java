@@ -2,6 +2,7 @@ package org.gngtree.cluster.system;
 
 import java.time.Duration;
 import java.util.UUID;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,7 @@ public record TransportOptions(
     /** Returns the production settings. */
     public static TransportOptions createDefault(
             UUID clusterId, String address, String bindHost, @Nullable MutualTls tls) {
-        return new TransportOptions(
-                clusterId,
-                address,
-                bindHost,
-                tls,
-                Duration.ofSeconds(5),
-                Runtime.getRuntime().maxMemory() / 16);
+        return new TransportOptions(clusterId, address, bindHost, tls, Duration.ofSeconds(5), (long)
+                (Runtime.getRuntime().maxMemory() * MemoryPool.RECEIVE_FRACTION));
     }
 }

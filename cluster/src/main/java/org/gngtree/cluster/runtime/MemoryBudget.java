@@ -1,0 +1,250 @@
+package org.gngtree.cluster.runtime;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+
+/**
+ * Divides the heap of one node among the {@link MemoryPool}s. Code reserves bytes before it allocates them. Thread-safe.
+ *
+ * <p>A reservation fits if its pool stays within its limit and all pools stay within the total, in which each pool counts
+ * with at least its guarantee. The only reservation of a pool that is not a cache always fits, so every kind of work makes
+ * progress in any heap.
+ *
+ * <p>Waiters without a timeout are served in order. A waiter with a timeout is overtaken by reservations that fit, so a
+ * large request does not delay smaller ones.
+ */
+public final class MemoryBudget {
+    private final Scheduler scheduler;
+    private final long heapBytes;
+    private final Map<MemoryPool, PoolState> pools = new EnumMap<>(MemoryPool.class);
+
+    /** The part of the total that is neither reserved nor guaranteed. Like all state, it is guarded by this object. */
+    private long sharedBytes;
+
+    private int waiterCount;
+
+    public MemoryBudget(Scheduler scheduler, long heapBytes) {
+        this.scheduler = scheduler;
+        this.heapBytes = heapBytes;
+        sharedBytes = getFractionBytes(MemoryPool.TOTAL_FRACTION);
+        for (MemoryPool pool : MemoryPool.values()) {
+            PoolState state = new PoolState(pool, heapBytes);
+            pools.put(pool, state);
+            sharedBytes -= state.guaranteedBytes;
+        }
+    }
+
+    /** Converts one of the fractions of {@link MemoryPool} to bytes. */
+    public long getFractionBytes(double heapFraction) {
+        return (long) (heapBytes * heapFraction);
+    }
+
+    public long getLimitBytes(MemoryPool pool) {
+        return getState(pool).limitBytes;
+    }
+
+    /** Returns a reservation of 0 bytes, for {@link Reservation#tryResize}. */
+    public Reservation openReservation(MemoryPool pool) {
+        return new Reservation(getState(pool));
+    }
+
+    /** Waits until the bytes are reserved. The caller must respect the order of {@link MemoryPool}. */
+    public Reservation reserveBytes(MemoryPool pool, long byteCount) {
+        return addWaiter(pool, byteCount, /* hasTimeout= */ false).grant.join();
+    }
+
+    /** Like {@link #reserveBytes(MemoryPool, long)}, but throws {@link ErrorCode#OVERLOADED} after {@code timeout}. */
+    public Reservation reserveBytes(MemoryPool pool, long byteCount, Duration timeout) {
+        return Tasks.joinUnwrapped(startReservation(pool, byteCount, timeout));
+    }
+
+    /**
+     * Like {@link #reserveBytes(MemoryPool, long, Duration)}, without blocking. The caller must not complete the future,
+     * and its dependent actions must not block.
+     */
+    public CompletableFuture<Reservation> startReservation(MemoryPool pool, long byteCount, Duration timeout) {
+        Waiter waiter = addWaiter(pool, byteCount, /* hasTimeout= */ true);
+        if (!waiter.grant.isDone()) {
+            CompletableFuture<Void> timer =
+                    timeout.isPositive() ? scheduler.startTimer(timeout) : CompletableFuture.completedFuture(null);
+            timer.thenRun(() -> {
+                if (removeWaiter(waiter)) {
+                    waiter.grant.completeExceptionally(recordRefusal(pool, byteCount));
+                }
+            });
+            waiter.grant.thenRun(() -> timer.cancel(false));
+        }
+        return waiter.grant;
+    }
+
+    /** Counts that work is refused for lack of {@code byteCount} bytes in {@code pool}, and returns the error to throw. */
+    public synchronized ApiException recordRefusal(MemoryPool pool, long byteCount) {
+        PoolState state = getState(pool);
+        state.refusalCount++;
+        return new ApiException(
+                ErrorCode.OVERLOADED,
+                "a node cannot reserve " + byteCount + " bytes in its memory pool '" + getPoolName(pool)
+                        + "', which holds " + state.reservedBytes + "; retry later or on another node");
+    }
+
+    /** Returns the current use of each pool. */
+    public synchronized List<Usage> listUsage() {
+        List<Usage> usage = new ArrayList<>();
+        pools.forEach((pool, state) -> usage.add(new Usage(
+                getPoolName(pool), state.reservedBytes, state.limitBytes, state.waiters.size(), state.refusalCount)));
+        return usage;
+    }
+
+    private static String getPoolName(MemoryPool pool) {
+        return pool.name().toLowerCase(Locale.ROOT);
+    }
+
+    private PoolState getState(MemoryPool pool) {
+        return Objects.requireNonNull(pools.get(pool));
+    }
+
+    private synchronized Waiter addWaiter(MemoryPool pool, long byteCount, boolean hasTimeout) {
+        Waiter waiter = new Waiter(openReservation(pool), byteCount, hasTimeout, new CompletableFuture<>());
+        if (waiter.reservation.canResize(byteCount)) {
+            waiter.reservation.setBytes(byteCount);
+            waiter.grant.complete(waiter.reservation);
+        } else {
+            waiter.reservation.state.waiters.add(waiter);
+            countWaiter(waiter, 1);
+        }
+        return waiter;
+    }
+
+    private synchronized boolean removeWaiter(Waiter waiter) {
+        boolean wasWaiting = waiter.reservation.state.waiters.remove(waiter);
+        countWaiter(waiter, wasWaiting ? -1 : 0);
+        return wasWaiting;
+    }
+
+    private void countWaiter(Waiter waiter, int increment) {
+        waiterCount += increment;
+        waiter.reservation.state.orderedWaiterCount += waiter.hasTimeout ? 0 : increment;
+    }
+
+    /** Reserves the bytes of the waiters that fit now. Later pools go first, because earlier ones depend on them. */
+    private List<Waiter> admitWaiters() {
+        if (waiterCount == 0) {
+            return List.of();
+        }
+        List<Waiter> admitted = new ArrayList<>();
+        for (PoolState state : List.copyOf(pools.values()).reversed()) {
+            for (Iterator<Waiter> waiters = state.waiters.iterator(); waiters.hasNext(); ) {
+                Waiter waiter = waiters.next();
+                if (waiter.reservation.fitsLimits(waiter.byteCount)) {
+                    waiter.reservation.setBytes(waiter.byteCount);
+                    waiters.remove();
+                    countWaiter(waiter, -1);
+                    admitted.add(waiter);
+                } else if (!waiter.hasTimeout) {
+                    break;
+                }
+            }
+        }
+        return admitted;
+    }
+
+    /** Bytes of one pool. No method waits, so two holders that both need more cannot deadlock. Thread-safe. */
+    public final class Reservation implements AutoCloseable {
+        private final PoolState state;
+        private long heldBytes;
+
+        private Reservation(PoolState state) {
+            this.state = state;
+        }
+
+        /** Returns whether {@link #tryResize} would succeed now. */
+        public boolean canResize(long byteCount) {
+            synchronized (MemoryBudget.this) {
+                return byteCount <= heldBytes || (state.orderedWaiterCount == 0 && fitsLimits(byteCount));
+            }
+        }
+
+        /** Sets the size to {@code byteCount} if that fits, which a smaller size always does. */
+        public boolean tryResize(long byteCount) {
+            return resize(byteCount, /* isForced= */ false);
+        }
+
+        /** Sets the size whatever the limits are, for memory that is already allocated and bounded by its owner. */
+        public void forceResize(long byteCount) {
+            resize(byteCount, /* isForced= */ true);
+        }
+
+        @Override
+        public void close() {
+            forceResize(0);
+        }
+
+        private boolean resize(long byteCount, boolean isForced) {
+            List<Waiter> admitted;
+            synchronized (MemoryBudget.this) {
+                if (!isForced && !canResize(byteCount)) {
+                    return false;
+                }
+                boolean shrinks = byteCount < heldBytes;
+                setBytes(byteCount);
+                admitted = shrinks ? admitWaiters() : List.of();
+            }
+            admitted.forEach(waiter -> waiter.grant.complete(waiter.reservation));
+            return true;
+        }
+
+        private boolean fitsLimits(long byteCount) {
+            long otherBytes = state.reservedBytes - heldBytes;
+            return (otherBytes == 0 && !state.isCache)
+                    || (otherBytes + byteCount <= state.limitBytes
+                            && computeSharedIncrease(byteCount) <= Math.max(0, sharedBytes));
+        }
+
+        private long computeSharedIncrease(long byteCount) {
+            return Math.max(state.reservedBytes - heldBytes + byteCount, state.guaranteedBytes)
+                    - Math.max(state.reservedBytes, state.guaranteedBytes);
+        }
+
+        private void setBytes(long byteCount) {
+            if (byteCount < 0) {
+                throw new IllegalArgumentException("byteCount must not be negative, got " + byteCount);
+            }
+            sharedBytes -= computeSharedIncrease(byteCount);
+            state.reservedBytes += byteCount - heldBytes;
+            heldBytes = byteCount;
+        }
+    }
+
+    /** The state of one pool. {@code refusalCount} is cumulative. */
+    public record Usage(String poolName, long reservedBytes, long limitBytes, int waiterCount, long refusalCount) {}
+
+    private record Waiter(
+            Reservation reservation, long byteCount, boolean hasTimeout, CompletableFuture<Reservation> grant) {}
+
+    private static final class PoolState {
+        private final long limitBytes;
+        private final long guaranteedBytes;
+        private final boolean isCache;
+        private final Set<Waiter> waiters = new LinkedHashSet<>();
+        private int orderedWaiterCount;
+        private long reservedBytes;
+        private long refusalCount;
+
+        PoolState(MemoryPool pool, long heapBytes) {
+            limitBytes = pool.computeLimitBytes(heapBytes);
+            guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
+            isCache = pool.isCache();
+        }
+    }
+}

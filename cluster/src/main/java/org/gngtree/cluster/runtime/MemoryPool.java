@@ -1,0 +1,88 @@
+package org.gngtree.cluster.runtime;
+
+/**
+ * The pools of a {@link MemoryBudget}, and every other fraction of a node's heap. See journal/memory-budget.md.
+ *
+ * <p>The declaration order is the lock order. The holder of a reservation may wait only for later pools, on its own node
+ * or through a call to another, so no cycle of waits can form in a cluster.
+ */
+public enum MemoryPool {
+    /** HTTP requests while they hold little: the body, partial answers, labels and the response. */
+    SMALL_REQUESTS(1.0 / 16, 16),
+    /** The same for requests that hold more. */
+    LARGE_REQUESTS(1.0 / 4, 112),
+    /** The bodies of chunk and label uploads, on the node that receives them. */
+    UPLOADS(3.0 / 16, 64),
+    /** Uploaded chunks and labels, on the worker that writes them to its disk. */
+    UPLOAD_WRITES(1.0 / 8, 40),
+    /** Chunks that a worker reads from a file or generates. */
+    IMPORTS(1.0 / 8, 40),
+    /** Running build tasks. Its whole limit is guaranteed, and determines the number of task slots. */
+    BUILD_TASKS(1.0 / 8, Integer.MAX_VALUE),
+    /** Query messages from other nodes, until they are answered. Nothing waits for this pool. */
+    QUERY_MESSAGES(1.0 / 16, 4),
+    /** Hits that a relay or a scanning worker merges for another node. */
+    MERGES(1.0 / 8, 4),
+    /** Searches and label reads on a worker that need little. */
+    SMALL_SEARCHES(1.0 / 16, 8),
+    /** The other searches and label reads of interactive priority. */
+    BATCH_SEARCHES(1.0 / 8, 32),
+    /** Large range searches and scans, which wait for the threads of builds. */
+    BACKGROUND_SEARCHES(1.0 / 8, 64),
+    /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
+    TRANSFERS(1.0 / 16, 16),
+    /** Labels, samples and resident rows of builds, which can be recomputed. */
+    BUILD_CACHE(1.0 / 4, 0),
+    /** Open shards. */
+    SHARD_CACHE(3.0 / 7, 0);
+
+    /** The limit of all pools together. The rest is for the catalog, manifests, send queues and the collector. */
+    public static final double TOTAL_FRACTION = 7.0 / 8;
+
+    /** The largest subtree that one worker builds. */
+    public static final double SUBTREE_FRACTION = 1.0 / 16;
+
+    /** A build keeps its input on the heap if a worker's even share of it is at most this. */
+    public static final double RESIDENT_INPUT_FRACTION = 1.0 / 6;
+
+    /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for labels and samples. */
+    public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
+
+    /** Partially received messages, per transport lane. */
+    public static final double RECEIVE_FRACTION = 1.0 / 16;
+
+    /** Messages that wait to be sent, per transport lane. Above it, no large reply is produced. */
+    public static final double SEND_QUEUE_FRACTION = 1.0 / 32;
+
+    /** The page cache that preloaded rows may fill, in relation to the heap, which is 55% of the machine's memory. */
+    public static final double PAGE_CACHE_FRACTION = 1.0 / 2;
+
+    /** In a smaller heap, the guarantees shrink in proportion. */
+    private static final long FULL_GUARANTEE_HEAP_BYTES = 1L << 30;
+
+    private static final long MIN_LIMIT_BYTES = 1 << 20;
+
+    private final double limitFraction;
+    private final long guaranteedBytes;
+
+    MemoryPool(double limitFraction, int guaranteedMebibytes) {
+        this.limitFraction = limitFraction;
+        this.guaranteedBytes = (long) guaranteedMebibytes << 20;
+    }
+
+    /** Returns whether work can proceed without this pool, so that it never admits a reservation above its limit. */
+    boolean isCache() {
+        return this == BUILD_CACHE || this == SHARD_CACHE;
+    }
+
+    long computeLimitBytes(long heapBytes) {
+        long limitBytes = (long) (heapBytes * limitFraction);
+        return isCache() || this == BUILD_TASKS ? limitBytes : Math.max(limitBytes, MIN_LIMIT_BYTES);
+    }
+
+    /** Returns the part of the total that other pools cannot take. */
+    long computeGuaranteedBytes(long heapBytes) {
+        double scale = Math.min(1, (double) heapBytes / FULL_GUARANTEE_HEAP_BYTES);
+        return Math.min(computeLimitBytes(heapBytes), (long) (guaranteedBytes * scale));
+    }
+}

@@ -1,0 +1,130 @@
+package org.gngtree.cluster.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.system.SystemScheduler;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MemoryBudgetTest {
+    private static final long HEAP_BYTES = 1L << 30;
+    private static final long MEBIBYTE = 1 << 20;
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+    private static final MemoryPool POOL = MemoryPool.TRANSFERS;
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final Tasks tasks = new Tasks(scheduler);
+    private final MemoryBudget budget = new MemoryBudget(scheduler, HEAP_BYTES);
+    private final long limitBytes = budget.getLimitBytes(POOL);
+
+    @AfterEach
+    void closeScheduler() {
+        scheduler.close();
+    }
+
+    @Test
+    void refusesAboveTheLimitAfterTheTimeout() {
+        try (var _ = budget.reserveBytes(POOL, limitBytes)) {
+            for (Duration timeout : List.of(Duration.ZERO, Duration.ofMillis(20))) {
+                assertThatThrownBy(() -> budget.reserveBytes(POOL, 1, timeout))
+                        .hasMessageContaining("memory pool 'transfers'")
+                        .isInstanceOfSatisfying(
+                                ApiException.class,
+                                error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+            }
+        }
+        assertThat(budget.listUsage()).contains(new MemoryBudget.Usage("transfers", 0, limitBytes, 0, 2));
+    }
+
+    @Test
+    void admitsAnOversizedReservationAloneExceptInACache() {
+        MemoryBudget.Reservation first = budget.reserveBytes(POOL, 1);
+        var oversized = budget.startReservation(POOL, 2 * limitBytes, LONG_TIMEOUT);
+        assertThat(oversized).isNotDone();
+        first.close();
+        assertThat(oversized).isCompleted();
+        assertThat(first.tryResize(1)).isFalse();
+        assertThat(budget.openReservation(MemoryPool.BUILD_CACHE).tryResize(HEAP_BYTES / 4 + 1))
+                .isFalse();
+    }
+
+    @Test
+    void overtakesOnlyWaitersWithATimeout() {
+        MemoryBudget.Reservation holder = budget.reserveBytes(POOL, 1);
+        var timed = budget.startReservation(POOL, limitBytes, LONG_TIMEOUT);
+        budget.reserveBytes(POOL, 1, Duration.ZERO).close();
+
+        var untimed = tasks.forkTask(() -> budget.reserveBytes(POOL, limitBytes));
+        while (sumUsage(MemoryBudget.Usage::waiterCount) < 2) {
+            tasks.sleep(Duration.ofMillis(1));
+        }
+        var small = budget.startReservation(POOL, 1, LONG_TIMEOUT);
+        holder.close();
+        timed.join().close();
+        assertThat(small).isNotDone();
+        untimed.join().close();
+        assertThat(small).isCompleted();
+    }
+
+    @Test
+    void keepsTheTotalAndTheGuaranteesWhenAllPoolsAreFilled() {
+        for (MemoryPool pool : List.of(MemoryPool.values()).reversed()) {
+            while (budget.openReservation(pool).tryResize(MEBIBYTE)) {
+                assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isLessThanOrEqualTo(HEAP_BYTES / 8 * 7);
+            }
+        }
+        assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isEqualTo(HEAP_BYTES / 8 * 7);
+        assertThat(budget.listUsage())
+                .contains(
+                        new MemoryBudget.Usage("small_requests", 16 * MEBIBYTE, HEAP_BYTES / 16, 0, 0),
+                        new MemoryBudget.Usage("build_tasks", HEAP_BYTES / 8, HEAP_BYTES / 8, 0, 0));
+    }
+
+    @Test
+    void releaseInOnePoolAdmitsAWaiterOfAnother() {
+        MemoryBudget.Reservation shards = budget.openReservation(MemoryPool.SHARD_CACHE);
+        shards.forceResize(HEAP_BYTES);
+        try (var _ = budget.reserveBytes(POOL, 1)) {
+            var waiter = budget.startReservation(POOL, limitBytes - 1, LONG_TIMEOUT);
+            assertThat(waiter).isNotDone();
+            shards.close();
+            assertThat(waiter).isCompleted();
+        }
+    }
+
+    /** Each thread nests reservations of up to twice the limit in pool order, on random ones of two nodes. */
+    @Test
+    void nestedReservationsAcrossNodesFinishAndReleaseEverything() {
+        List<MemoryBudget> budgets = List.of(budget, new MemoryBudget(scheduler, HEAP_BYTES));
+        tasks.mapParallel(IntStream.range(0, 2000).boxed().toList(), 32, seed -> {
+            Random random = new Random(seed);
+            List<MemoryBudget.Reservation> held = new ArrayList<>();
+            for (MemoryPool pool : MemoryPool.values()) {
+                if (!pool.isCache() && random.nextInt(3) == 0) {
+                    long byteCount = random.nextLong(2 * budget.getLimitBytes(pool));
+                    held.add(budgets.get(random.nextInt(2)).reserveBytes(pool, byteCount));
+                    Thread.yield();
+                }
+            }
+            held.forEach(MemoryBudget.Reservation::close);
+            return true;
+        });
+        assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isZero();
+        assertThat(sumUsage(MemoryBudget.Usage::waiterCount)).isZero();
+    }
+
+    private long sumUsage(ToLongFunction<MemoryBudget.Usage> field) {
+        return budget.listUsage().stream().mapToLong(field).sum();
+    }
+}
