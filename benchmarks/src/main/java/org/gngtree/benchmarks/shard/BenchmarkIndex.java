@@ -47,7 +47,7 @@ final class BenchmarkIndex {
         System.out.printf(
                 "opened %d shards of %d subtrees in %.2f s; %d rows/leaf; %.1f bytes/row in memory; manifest %d KiB%n",
                 shards.size(),
-                manifest.getUpperTree().getSubtreeLabels().length,
+                manifest.getUpperTree().getSubtreeNodeIds().length,
                 (System.nanoTime() - startNanos) / 1e9,
                 manifest.getRowCount() / manifest.getLeafCount(),
                 (double) shards.stream().mapToLong(Shard::getMemoryBytes).sum() / manifest.getRowCount(),

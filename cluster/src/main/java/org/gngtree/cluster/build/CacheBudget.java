@@ -2,12 +2,12 @@ package org.gngtree.cluster.build;
 
 import org.gngtree.cluster.membership.NodeContext;
 
-/** The heap that one build may use on this worker for labels, samples and resident rows. Thread-safe. */
+/** The heap that one build may use on this worker for tree node ids, samples and resident rows. Thread-safe. */
 final class CacheBudget {
     private final int dimension;
     private final long maxBytes;
 
-    /** Below {@link #maxBytes}, to leave room for labels and samples; 0 if no rows may be resident. */
+    /** Below {@link #maxBytes}, to leave room for tree node ids and samples; 0 if no rows may be resident. */
     private final long maxBytesWithRows;
 
     private long reservedBytes;

@@ -63,33 +63,34 @@ final class LevelTrainer {
         ExecutionPlan.Training mode =
                 Objects.requireNonNullElse(workspace.getPlan().training(), ExecutionPlan.Training.AUTOMATIC);
         Map<Integer, Splitter> splitters = new TreeMap<>();
-        List<Integer> exchangedLabels = new ArrayList<>();
-        List<Integer> gatheredLabels = new ArrayList<>();
-        for (int label : tree.getOpenLabels()) {
+        List<Integer> exchangedNodeIds = new ArrayList<>();
+        List<Integer> gatheredNodeIds = new ArrayList<>();
+        for (int treeNodeId : tree.getOpenNodeIds()) {
             boolean exchangesStatistics = mode == ExecutionPlan.Training.EXCHANGE_STATISTICS
-                    || (mode == ExecutionPlan.Training.AUTOMATIC && label == 0)
-                    || tree.getSpec(label).splitById()
-                    || estimateSampleBytes(tree, label) > node.settings().memoryBytes() / 16;
-            (exchangesStatistics ? exchangedLabels : gatheredLabels).add(label);
+                    || (mode == ExecutionPlan.Training.AUTOMATIC && treeNodeId == 0)
+                    || tree.getSpec(treeNodeId).splitById()
+                    || estimateSampleBytes(tree, treeNodeId) > node.settings().memoryBytes() / 16;
+            (exchangesStatistics ? exchangedNodeIds : gatheredNodeIds).add(treeNodeId);
         }
-        exchangedLabels.stream()
+        exchangedNodeIds.stream()
                 .gather(Gatherers.windowFixed(MAX_EXCHANGED_COORDINATE_COUNT / tree.getDimension()))
                 .toList()
-                .forEach(labels -> splitters.putAll(exchangeStatistics(workspace, job, tree, labels, checkActive)));
-        splitters.putAll(gatherSamples(job, tree, gatheredLabels, checkActive));
+                .forEach(treeNodeIds ->
+                        splitters.putAll(exchangeStatistics(workspace, job, tree, treeNodeIds, checkActive)));
+        splitters.putAll(gatherSamples(job, tree, gatheredNodeIds, checkActive));
         return List.copyOf(splitters.values());
     }
 
     private Map<Integer, Splitter> exchangeStatistics(
-            Workspace workspace, BuildJob job, UpperTree tree, List<Integer> labels, Runnable checkActive) {
+            Workspace workspace, BuildJob job, UpperTree tree, List<Integer> treeNodeIds, Runnable checkActive) {
         Map<Integer, Splitter> splitters = new TreeMap<>();
         SortedMap<Integer, GngState> states = new TreeMap<>();
-        labels.forEach(label ->
-                states.put(label, GngState.start(tree.getParameters(), tree.getSpec(label), tree.getDimension())));
+        treeNodeIds.forEach(treeNodeId -> states.put(
+                treeNodeId, GngState.start(tree.getParameters(), tree.getSpec(treeNodeId), tree.getDimension())));
         while (true) {
-            states.forEach((label, state) -> {
+            states.forEach((treeNodeId, state) -> {
                 if (state.isFinished()) {
-                    splitters.put(label, state.toSplitter());
+                    splitters.put(treeNodeId, state.toSplitter());
                 }
             });
             states.keySet().removeAll(splitters.keySet());
@@ -103,13 +104,13 @@ final class LevelTrainer {
                     states.values().stream().map(GngState::toBytes).toList());
             Iterator<RoundStatistics> statistics =
                     reduceTree.reduceAll(workspace, job, round).iterator();
-            states.replaceAll((label, state) -> state.update(statistics.next()));
+            states.replaceAll((treeNodeId, state) -> state.update(statistics.next()));
         }
     }
 
     private Map<Integer, Splitter> gatherSamples(
-            BuildJob job, UpperTree tree, List<Integer> labels, Runnable checkActive) {
-        List<int[]> groups = groupLabels(tree, labels);
+            BuildJob job, UpperTree tree, List<Integer> treeNodeIds, Runnable checkActive) {
+        List<int[]> groups = groupNodes(tree, treeNodeIds);
         Map<Integer, Splitter> splitters = new TreeMap<>();
         TaskDispatcher<byte[][]> dispatcher = new TaskDispatcher<>(
                 node,
@@ -129,18 +130,18 @@ final class LevelTrainer {
     }
 
     /** Forms about one group per worker, with samples of similar total size that fit a task's memory. */
-    private List<int[]> groupLabels(UpperTree tree, List<Integer> labels) {
-        long totalBytes = labels.stream()
-                .mapToLong(label -> estimateSampleBytes(tree, label))
+    private List<int[]> groupNodes(UpperTree tree, List<Integer> treeNodeIds) {
+        long totalBytes = treeNodeIds.stream()
+                .mapToLong(treeNodeId -> estimateSampleBytes(tree, treeNodeId))
                 .sum();
         long workerCount = Math.max(1, node.peers().listAvailableWorkers().size());
         long targetBytes = Math.min(totalBytes / workerCount, node.settings().maxSubtreeBytes() / 2);
         List<int[]> groups = new ArrayList<>();
         long groupBytes = 0;
-        for (int start = 0, index = 0; index < labels.size(); index++) {
-            groupBytes += estimateSampleBytes(tree, labels.get(index));
-            if (groupBytes >= targetBytes || index == labels.size() - 1) {
-                groups.add(labels.subList(start, index + 1).stream()
+        for (int start = 0, index = 0; index < treeNodeIds.size(); index++) {
+            groupBytes += estimateSampleBytes(tree, treeNodeIds.get(index));
+            if (groupBytes >= targetBytes || index == treeNodeIds.size() - 1) {
+                groups.add(treeNodeIds.subList(start, index + 1).stream()
                         .mapToInt(Integer::intValue)
                         .toArray());
                 start = index + 1;
@@ -150,26 +151,32 @@ final class LevelTrainer {
         return groups;
     }
 
-    private static long estimateSampleBytes(UpperTree tree, int label) {
-        long rowCount =
-                SampleSelector.of(tree.getParameters(), tree.getSpec(label)).getExpectedRowCount();
+    private static long estimateSampleBytes(UpperTree tree, int treeNodeId) {
+        long rowCount = SampleSelector.of(tree.getParameters(), tree.getSpec(treeNodeId))
+                .getExpectedRowCount();
         return BuildSizing.estimateRowBytes(rowCount, tree.getDimension());
     }
 
     private byte[][] trainLocally(Workspace workspace, TrainRequest request) {
         workspace.getValues().getLevels(request.job(), request.levelCount());
         SharedValues.OpenNodes openNodes = workspace.getValues().getOpenNodes(request.job(), request.levelCount());
-        int[] labels = request.labels();
+        int[] treeNodeIds = request.treeNodeIds();
         return Tasks.runWithPermit(memoryPermits, () -> {
-            List<RowBlock> samples = Arrays.stream(labels)
-                    .mapToObj(label -> new RowBlock(workspace.getDimension(), 0))
+            List<RowBlock> samples = Arrays.stream(treeNodeIds)
+                    .mapToObj(treeNodeId -> new RowBlock(workspace.getDimension(), 0))
                     .toList();
             rowExchange.pullSamples(
-                    workspace, request.job(), request.levelCount(), labels, new RowSegments.Collector(labels, samples));
-            List<Integer> indexes = IntStream.range(0, labels.length).boxed().toList();
+                    workspace,
+                    request.job(),
+                    request.levelCount(),
+                    treeNodeIds,
+                    new RowSegments.Collector(treeNodeIds, samples));
+            List<Integer> indexes =
+                    IntStream.range(0, treeNodeIds.length).boxed().toList();
             return node.tasks()
                     .mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
-                        NodeSpec spec = openNodes.specs().get(Arrays.binarySearch(openNodes.labels(), labels[index]));
+                        NodeSpec spec =
+                                openNodes.specs().get(Arrays.binarySearch(openNodes.treeNodeIds(), treeNodeIds[index]));
                         return node.scheduler()
                                 .runWork(
                                         Scheduler.WorkClass.BACKGROUND,
@@ -180,5 +187,5 @@ final class LevelTrainer {
         });
     }
 
-    private record TrainRequest(BuildJob job, int levelCount, int[] labels) implements BuildJob.Request {}
+    private record TrainRequest(BuildJob job, int levelCount, int[] treeNodeIds) implements BuildJob.Request {}
 }

@@ -13,7 +13,7 @@ import org.gngtree.core.tree.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this worker has derived from one partition: the label of each row, and the training sample of the next level.
+ * What this worker has derived from one partition: the tree node id of each row, and the training sample of the next level.
  *
  * <p>Both are caches under the build's memory budget. So are the rows of a <i>resident</i> partition, which is read from
  * disk only once. Whatever is missing is recomputed from the chunk, which is how a replica takes over the partition of
@@ -25,9 +25,9 @@ final class PartitionState {
 
     private final Workspace workspace;
     private final Partition partition;
-    private final Memoizer<Integer, int[]> labelComputations = new Memoizer<>();
+    private final Memoizer<Integer, int[]> assignmentComputations = new Memoizer<>();
     private final Memoizer<Integer, Map<Integer, RowBlock>> sampleComputations = new Memoizer<>();
-    private final CacheSlot<int[]> labelSlot = new CacheSlot<>();
+    private final CacheSlot<int[]> assignmentSlot = new CacheSlot<>();
     private final CacheSlot<Candidates> candidateSlot = new CacheSlot<>();
     private final CacheSlot<Map<Integer, RowBlock>> sampleSlot = new CacheSlot<>();
     /** Null until the first read decides it. */
@@ -72,51 +72,51 @@ final class PartitionState {
         return loaded;
     }
 
-    /** Returns the label of each row after {@code levelCount} levels. The caller must not modify the array. */
-    int[] getLabels(BuildJob job, int levelCount) {
-        return getLabels(job, levelCount, null);
+    /** Returns the tree node id of each row after {@code levelCount} levels. The caller must not modify the array. */
+    int[] getTreeNodeIds(BuildJob job, int levelCount) {
+        return getTreeNodeIds(job, levelCount, null);
     }
 
-    /** Returns the labels. A pass that computes them keeps the rows of {@code candidateSelectors}, which saves {@link #getSample} a pass. */
-    int[] getLabels(BuildJob job, int levelCount, @Nullable SampleSelectors candidateSelectors) {
+    /** Returns the tree node ids. A pass that computes them keeps the rows of {@code candidateSelectors}, which saves {@link #getSample} a pass. */
+    int[] getTreeNodeIds(BuildJob job, int levelCount, @Nullable SampleSelectors candidateSelectors) {
         List<Level> levels = workspace.getValues().getLevels(job, levelCount);
         if (levelCount == 0) {
             return new int[partition.rowCount()];
         }
-        return labelComputations.computeShared(levelCount, () -> {
-            Cached<int[]> cached = labelSlot.cached;
+        return assignmentComputations.computeShared(levelCount, () -> {
+            Cached<int[]> cached = assignmentSlot.cached;
             if (cached != null && cached.levelCount() == levelCount) {
                 return cached.value();
             }
             Candidates candidates = candidateSelectors == null
                     ? null
                     : new Candidates(candidateSelectors, new RowBlock(workspace.getDimension(), 0));
-            int[] labels = cached != null && cached.levelCount() < levelCount
-                    ? advanceLabels(cached.value().clone(), levels.subList(cached.levelCount(), levelCount), candidates)
-                    : advanceLabels(new int[partition.rowCount()], levels, candidates);
-            labelSlot.offerValue(new Cached<>(levelCount, labels, (long) labels.length * Integer.BYTES));
+            int[] treeNodeIds = cached != null && cached.levelCount() < levelCount
+                    ? assignRows(cached.value().clone(), levels.subList(cached.levelCount(), levelCount), candidates)
+                    : assignRows(new int[partition.rowCount()], levels, candidates);
+            assignmentSlot.offerValue(new Cached<>(levelCount, treeNodeIds, (long) treeNodeIds.length * Integer.BYTES));
             if (candidates != null) {
                 candidateSlot.offerValue(
                         new Cached<>(levelCount, candidates, candidates.rows().getSerializedSize()));
             }
-            return labels;
+            return treeNodeIds;
         });
     }
 
-    /** Returns, by label, the rows that the open nodes after {@code levelCount} levels train on. */
+    /** Returns, by tree node id, the rows that the open nodes after {@code levelCount} levels train on. */
     Map<Integer, RowBlock> getSample(BuildJob job, int levelCount) {
         Cached<Map<Integer, RowBlock>> cached = sampleSlot.cached;
         if (cached != null && cached.levelCount() == levelCount) {
             return cached.value();
         }
         SampleSelectors selectors = workspace.getSelectors(job, levelCount);
-        int[] labels = getLabels(job, levelCount);
+        int[] treeNodeIds = getTreeNodeIds(job, levelCount);
         return sampleComputations.computeShared(levelCount, () -> {
             Cached<Candidates> candidates = candidateSlot.cached;
             Map<Integer, RowBlock> sample =
                     candidates != null && candidates.value().selectors().includesSamples(selectors)
-                            ? filterCandidates(candidates.value().rows(), labels, selectors)
-                            : readRows(reader -> collectSample(reader, labels, selectors));
+                            ? filterCandidates(candidates.value().rows(), treeNodeIds, selectors)
+                            : readRows(reader -> collectSample(reader, treeNodeIds, selectors));
             long byteCount = sample.values().stream()
                     .mapToLong(RowBlock::getSerializedSize)
                     .sum();
@@ -131,7 +131,7 @@ final class PartitionState {
             isResident = false;
             residentRows = null;
         }
-        labelSlot.clearValue();
+        assignmentSlot.clearValue();
         candidateSlot.clearValue();
         sampleSlot.clearValue();
     }
@@ -148,53 +148,54 @@ final class PartitionState {
                 Arrays.copyOfRange(values, start * dimension, (start + rowCount) * dimension));
     }
 
-    private int[] advanceLabels(int[] labels, List<Level> levels, @Nullable Candidates candidates) {
+    private int[] assignRows(int[] treeNodeIds, List<Level> levels, @Nullable Candidates candidates) {
         return readRows(reader -> {
             BlockSource source = createBlockSource(reader);
             int blockRowCount = reader.getBlockRowCount(levels.getLast().getPreferredRowCount());
-            for (int start = 0; start < labels.length; start += blockRowCount) {
-                int[] blockLabels = Arrays.copyOfRange(labels, start, Math.min(labels.length, start + blockRowCount));
-                if (Arrays.stream(blockLabels).anyMatch(levels.getFirst()::splitsLabel)) {
-                    RowBlock block = source.readBlock(start, blockLabels.length);
-                    levels.forEach(level -> level.advanceLabels(block, blockLabels));
-                    System.arraycopy(blockLabels, 0, labels, start, blockLabels.length);
+            for (int start = 0; start < treeNodeIds.length; start += blockRowCount) {
+                int[] blockNodeIds =
+                        Arrays.copyOfRange(treeNodeIds, start, Math.min(treeNodeIds.length, start + blockRowCount));
+                if (Arrays.stream(blockNodeIds).anyMatch(levels.getFirst()::splitsNode)) {
+                    RowBlock block = source.readBlock(start, blockNodeIds.length);
+                    levels.forEach(level -> level.assignRows(block, blockNodeIds));
+                    System.arraycopy(blockNodeIds, 0, treeNodeIds, start, blockNodeIds.length);
                     if (candidates != null) {
-                        candidates.addSelectedRows(block, blockLabels);
+                        candidates.addSelectedRows(block, blockNodeIds);
                     }
                 }
             }
-            return labels;
+            return treeNodeIds;
         });
     }
 
-    private Map<Integer, RowBlock> filterCandidates(RowBlock candidates, int[] labels, SampleSelectors selectors) {
+    private Map<Integer, RowBlock> filterCandidates(RowBlock candidates, int[] treeNodeIds, SampleSelectors selectors) {
         Map<Integer, RowBlock> sample = new HashMap<>();
         for (int row = 0; row < candidates.getRowCount(); row++) {
             long id = candidates.getIds()[row];
-            int label = labels[(int) (id - partition.getFirstId())];
-            if (selectors.containsRow(label, id)) {
-                addToSample(sample, label, candidates, row);
+            int treeNodeId = treeNodeIds[(int) (id - partition.getFirstId())];
+            if (selectors.containsRow(treeNodeId, id)) {
+                addToSample(sample, treeNodeId, candidates, row);
             }
         }
         return sample;
     }
 
-    private static void addToSample(Map<Integer, RowBlock> sample, int label, RowBlock rows, int row) {
-        sample.computeIfAbsent(label, key -> new RowBlock(rows.getDimension(), 1))
+    private static void addToSample(Map<Integer, RowBlock> sample, int treeNodeId, RowBlock rows, int row) {
+        sample.computeIfAbsent(treeNodeId, key -> new RowBlock(rows.getDimension(), 1))
                 .addRow(rows, row);
     }
 
-    private Map<Integer, RowBlock> collectSample(ChunkReader reader, int[] labels, SampleSelectors selectors)
+    private Map<Integer, RowBlock> collectSample(ChunkReader reader, int[] treeNodeIds, SampleSelectors selectors)
             throws IOException {
         Map<Integer, RowBlock> sample = new HashMap<>();
         BlockSource source = createBlockSource(reader);
-        int[] sampledRows = new int[Math.min(labels.length, reader.getBlockRowCount())];
+        int[] sampledRows = new int[Math.min(treeNodeIds.length, reader.getBlockRowCount())];
         long firstId = partition.getFirstId();
-        for (int start = 0; start < labels.length; start += sampledRows.length) {
-            int end = Math.min(labels.length, start + sampledRows.length);
+        for (int start = 0; start < treeNodeIds.length; start += sampledRows.length) {
+            int end = Math.min(treeNodeIds.length, start + sampledRows.length);
             int sampledCount = 0;
             for (int row = start; row < end; row++) {
-                if (selectors.containsRow(labels[row], firstId + row)) {
+                if (selectors.containsRow(treeNodeIds[row], firstId + row)) {
                     sampledRows[sampledCount++] = row;
                 }
             }
@@ -203,9 +204,9 @@ final class PartitionState {
             for (int index = 0; index < sampledCount; index++) {
                 int row = sampledRows[index];
                 if (block != null) {
-                    addToSample(sample, labels[row], block, row - start);
+                    addToSample(sample, treeNodeIds[row], block, row - start);
                 } else {
-                    addToSample(sample, labels[row], source.readBlock(row, 1), 0);
+                    addToSample(sample, treeNodeIds[row], source.readBlock(row, 1), 0);
                 }
             }
         }
@@ -223,9 +224,9 @@ final class PartitionState {
 
     /** The rows of the partition that {@code selectors} contain. */
     private record Candidates(SampleSelectors selectors, RowBlock rows) {
-        void addSelectedRows(RowBlock block, int[] labels) {
-            for (int row = 0; row < labels.length; row++) {
-                if (selectors.containsRow(labels[row], block.getIds()[row])) {
+        void addSelectedRows(RowBlock block, int[] treeNodeIds) {
+            for (int row = 0; row < treeNodeIds.length; row++) {
+                if (selectors.containsRow(treeNodeIds[row], block.getIds()[row])) {
                     rows.addRow(block, row);
                 }
             }

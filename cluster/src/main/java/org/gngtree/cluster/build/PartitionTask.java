@@ -14,7 +14,7 @@ import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.RoundStatistics;
-import org.gngtree.core.tree.Census;
+import org.gngtree.core.tree.ChildStatistics;
 import org.gngtree.core.tree.Level;
 
 /**
@@ -25,7 +25,7 @@ import org.gngtree.core.tree.Level;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "task")
 @JsonSubTypes({
     @JsonSubTypes.Type(PartitionTask.Accumulate.class),
-    @JsonSubTypes.Type(PartitionTask.TakeCensus.class),
+    @JsonSubTypes.Type(PartitionTask.CountChildren.class),
     @JsonSubTypes.Type(PartitionTask.SortByShard.class)
 })
 sealed interface PartitionTask<T> {
@@ -41,8 +41,8 @@ sealed interface PartitionTask<T> {
 
     T decodeResult(byte[] bytes);
 
-    /** Accumulates one training round for the open nodes {@code labels}, whose frozen neurons are {@code states}. */
-    record Accumulate(int levelCount, int[] labels, List<byte[]> states)
+    /** Accumulates one training round for the open nodes {@code treeNodeIds}, whose frozen neurons are {@code states}. */
+    record Accumulate(int levelCount, int[] treeNodeIds, List<byte[]> states)
             implements PartitionTask<List<RoundStatistics>> {
         private static final Codec<byte[][]> RESULT_CODEC = Codec.createCbor(byte[][].class);
 
@@ -63,16 +63,16 @@ sealed interface PartitionTask<T> {
                 return node.scheduler()
                         .runWork(
                                 Scheduler.WorkClass.BACKGROUND,
-                                () -> IntStream.range(0, labels.length)
+                                () -> IntStream.range(0, treeNodeIds.length)
                                         .mapToObj(index -> decoded.get(index)
-                                                .accumulate(sample.getOrDefault(labels[index], noRows)))
+                                                .accumulate(sample.getOrDefault(treeNodeIds[index], noRows)))
                                         .toList());
             };
         }
 
         @Override
         public List<RoundStatistics> mergeResults(List<RoundStatistics> first, List<RoundStatistics> second) {
-            return IntStream.range(0, labels.length)
+            return IntStream.range(0, treeNodeIds.length)
                     .mapToObj(index -> first.get(index).merge(second.get(index)))
                     .toList();
         }
@@ -93,7 +93,7 @@ sealed interface PartitionTask<T> {
     }
 
     /** Assigns the rows to the children of level {@code levelCount - 1} and counts them. */
-    record TakeCensus(int levelCount) implements PartitionTask<Census> {
+    record CountChildren(int levelCount) implements PartitionTask<ChildStatistics> {
         @Override
         public void fetchValues(SharedValues values, BuildJob job) {
             values.getLevels(job, levelCount);
@@ -101,32 +101,33 @@ sealed interface PartitionTask<T> {
         }
 
         @Override
-        public IntFunction<Census> prepareTask(
+        public IntFunction<ChildStatistics> prepareTask(
                 NodeContext node, Workspace workspace, BuildJob job, List<Integer> partitions) {
             Level level = workspace.getValues().getLevels(job, levelCount).getLast();
             return index -> {
                 PartitionState state = workspace.getPartitionState(index);
-                int[] labels = state.getLabels(job, levelCount, workspace.getCandidateSelectors(job, levelCount));
+                int[] treeNodeIds =
+                        state.getTreeNodeIds(job, levelCount, workspace.getCandidateSelectors(job, levelCount));
                 return node.scheduler()
                         .runWork(
                                 Scheduler.WorkClass.BACKGROUND,
-                                () -> level.takeCensus(state.getPartition().getFirstId(), labels));
+                                () -> level.countChildren(state.getPartition().getFirstId(), treeNodeIds));
             };
         }
 
         @Override
-        public Census mergeResults(Census first, Census second) {
+        public ChildStatistics mergeResults(ChildStatistics first, ChildStatistics second) {
             return first.merge(second);
         }
 
         @Override
-        public byte[] encodeResult(Census result) {
+        public byte[] encodeResult(ChildStatistics result) {
             return result.toBytes();
         }
 
         @Override
-        public Census decodeResult(byte[] bytes) {
-            return Census.fromBytes(bytes);
+        public ChildStatistics decodeResult(byte[] bytes) {
+            return ChildStatistics.fromBytes(bytes);
         }
     }
 

@@ -18,7 +18,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Transport;
 
 /**
- * Moves labelled rows from all partitions to the worker that asks for them: the training samples of some tree nodes,
+ * Moves assigned rows from all partitions to the worker that asks for them: the training samples of some tree nodes,
  * or all rows of one shard. The receiver pulls, with one call per worker, and fails over between chunk replicas.
  *
  * <p>A reply holds the number of partitions that it covers, followed by their {@link RowSegments}. It covers a prefix
@@ -52,10 +52,11 @@ final class RowExchange {
         RowPush.registerHandler(workspaces);
     }
 
-    /** Adds the sample of each of the open {@code labels} to {@code collector}. */
-    void pullSamples(Workspace workspace, BuildJob job, int levelCount, int[] labels, RowSegments.Collector collector) {
+    /** Adds the sample of each of the open {@code treeNodeIds} to {@code collector}. */
+    void pullSamples(
+            Workspace workspace, BuildJob job, int levelCount, int[] treeNodeIds, RowSegments.Collector collector) {
         PullRequest request =
-                new PullRequest(job, levelCount, workspace.listPartitionIndexes(), labels, workspace.isTwoHop());
+                new PullRequest(job, levelCount, workspace.listPartitionIndexes(), treeNodeIds, workspace.isTwoHop());
         pullRows(workspace, SAMPLE_PULL, request, collector::addSegments);
     }
 
@@ -171,7 +172,7 @@ final class RowExchange {
     /**
      * A request for rows.
      *
-     * @param keys the labels of a sample request, or the index of a shard
+     * @param keys the tree node ids of a sample request, or the index of a shard
      * @param relayed whether the receiver pulls the rows from their sources instead of serving its own
      */
     private record PullRequest(BuildJob job, int levelCount, List<Integer> partitions, int[] keys, boolean relayed)

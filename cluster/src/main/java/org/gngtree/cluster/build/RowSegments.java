@@ -8,7 +8,7 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.RowPacker;
 
 /**
- * The wire form of labelled rows: a block of {@link RowPacker}, then for each row the LEB128 XOR of its label and the
+ * The wire form of assigned rows: a block of {@link RowPacker}, then for each row the LEB128 XOR of its tree node id and the
  * previous one. A segment without rows has no bytes, and segments can be concatenated.
  */
 final class RowSegments {
@@ -18,18 +18,18 @@ final class RowSegments {
     static final class Encoder {
         private final RowPacker packer = new RowPacker();
         private final RowBlock rows;
-        private int[] labels = new int[0];
+        private int[] treeNodeIds = new int[0];
         private ByteBuffer buffer = Buffers.allocate(0);
 
         Encoder(int dimension) {
             rows = new RowBlock(dimension, 0);
         }
 
-        void addRow(RowBlock source, int row, int label) {
-            if (rows.getRowCount() == labels.length) {
-                labels = Arrays.copyOf(labels, 2 * labels.length + 1);
+        void addRow(RowBlock source, int row, int treeNodeId) {
+            if (rows.getRowCount() == treeNodeIds.length) {
+                treeNodeIds = Arrays.copyOf(treeNodeIds, 2 * treeNodeIds.length + 1);
             }
-            labels[rows.getRowCount()] = label;
+            treeNodeIds[rows.getRowCount()] = treeNodeId;
             rows.addRow(source, row);
         }
 
@@ -44,7 +44,7 @@ final class RowSegments {
                 }
                 packer.packRows(rows, buffer);
                 for (int row = 0; row < rowCount; row++) {
-                    Buffers.putVarint(buffer, labels[row] ^ (row == 0 ? 0 : labels[row - 1]));
+                    Buffers.putVarint(buffer, treeNodeIds[row] ^ (row == 0 ? 0 : treeNodeIds[row - 1]));
                 }
                 rows.clear();
             }
@@ -52,19 +52,19 @@ final class RowSegments {
         }
     }
 
-    /** Collects the rows of segments into one block per label. Not thread-safe. */
+    /** Collects the rows of segments into one block per tree node id. Not thread-safe. */
     static final class Collector {
         private final RowPacker packer = new RowPacker();
-        private final int[] sortedLabels;
+        private final int[] sortedNodeIds;
         private final RowBlock[] blocks;
         private final RowBlock scratch;
 
-        /** Creates a collector that appends the rows of {@code labels[i]} to {@code blocks.get(i)}. */
-        Collector(int[] labels, List<RowBlock> blocks) {
-            this.sortedLabels = Arrays.stream(labels).sorted().toArray();
-            this.blocks = new RowBlock[labels.length];
-            for (int index = 0; index < labels.length; index++) {
-                this.blocks[Arrays.binarySearch(sortedLabels, labels[index])] = blocks.get(index);
+        /** Creates a collector that appends the rows of {@code treeNodeIds[i]} to {@code blocks.get(i)}. */
+        Collector(int[] treeNodeIds, List<RowBlock> blocks) {
+            this.sortedNodeIds = Arrays.stream(treeNodeIds).sorted().toArray();
+            this.blocks = new RowBlock[treeNodeIds.length];
+            for (int index = 0; index < treeNodeIds.length; index++) {
+                this.blocks[Arrays.binarySearch(sortedNodeIds, treeNodeIds[index])] = blocks.get(index);
             }
             this.scratch = new RowBlock(blocks.getFirst().getDimension(), 0);
         }
@@ -78,11 +78,11 @@ final class RowSegments {
             }
         }
 
-        private void distributeRows(ByteBuffer labels) {
-            int label = 0;
+        private void distributeRows(ByteBuffer treeNodeIds) {
+            int treeNodeId = 0;
             for (int row = 0; row < scratch.getRowCount(); row++) {
-                label ^= (int) Buffers.getVarint(labels);
-                blocks[Arrays.binarySearch(sortedLabels, label)].addRow(scratch, row);
+                treeNodeId ^= (int) Buffers.getVarint(treeNodeIds);
+                blocks[Arrays.binarySearch(sortedNodeIds, treeNodeId)].addRow(scratch, row);
             }
         }
     }

@@ -12,26 +12,26 @@ import org.gngtree.core.data.RowBlock;
 final class SampleReplies {
     private SampleReplies() {}
 
-    /** Returns the sampled rows of {@code labels} from the first {@code partitions}, up to the one that exceeds the transfer size. */
+    /** Returns the sampled rows of {@code treeNodeIds} from the first {@code partitions}, up to the one that exceeds the transfer size. */
     static ByteBuffer createReply(
             NodeContext node,
             Workspace workspace,
             BuildJob job,
             int levelCount,
             List<Integer> partitions,
-            int[] labels) {
+            int[] treeNodeIds) {
         // A sample that is not cached takes long to compute, so no reply permit is held meanwhile.
-        List<LabelledRows> blocks = new ArrayList<>();
+        List<NodeRows> blocks = new ArrayList<>();
         int partitionCount = 0;
         for (long size = 0;
                 partitionCount < partitions.size() && size < node.settings().transferBytes();
                 partitionCount++) {
             Map<Integer, RowBlock> sample =
                     workspace.getPartitionState(partitions.get(partitionCount)).getSample(job, levelCount);
-            for (int label : labels) {
-                RowBlock rows = sample.get(label);
+            for (int treeNodeId : treeNodeIds) {
+                RowBlock rows = sample.get(treeNodeId);
                 if (rows != null) {
-                    blocks.add(new LabelledRows(label, rows));
+                    blocks.add(new NodeRows(treeNodeId, rows));
                     size += rows.getSerializedSize();
                 }
             }
@@ -40,11 +40,11 @@ final class SampleReplies {
         return node.rpc().produceBulkReply(() -> encodeReply(workspace.getDimension(), coveredCount, blocks));
     }
 
-    private static ByteBuffer encodeReply(int dimension, int partitionCount, List<LabelledRows> blocks) {
+    private static ByteBuffer encodeReply(int dimension, int partitionCount, List<NodeRows> blocks) {
         RowSegments.Encoder encoder = new RowSegments.Encoder(dimension);
-        for (LabelledRows block : blocks) {
+        for (NodeRows block : blocks) {
             for (int row = 0; row < block.rows().getRowCount(); row++) {
-                encoder.addRow(block.rows(), row, block.label());
+                encoder.addRow(block.rows(), row, block.treeNodeId());
             }
         }
         ByteBuffer segment = encoder.finishSegment();
@@ -53,5 +53,5 @@ final class SampleReplies {
                 .put(segment);
     }
 
-    private record LabelledRows(int label, RowBlock rows) {}
+    private record NodeRows(int treeNodeId, RowBlock rows) {}
 }

@@ -8,22 +8,22 @@ import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.tree.Level;
 import org.jspecify.annotations.Nullable;
 
-/** The sample selectors of some labels of one level. Immutable. */
+/** The sample selectors of some tree node ids of one level. Immutable. */
 final class SampleSelectors {
-    private final int firstLabel;
+    private final int firstNodeId;
     private final @Nullable SampleSelector[] selectors;
 
-    private SampleSelectors(TreeParameters parameters, int[] labels, List<NodeSpec> specs) {
-        firstLabel = labels[0];
-        selectors = new SampleSelector[labels[labels.length - 1] - firstLabel + 1];
-        for (int index = 0; index < labels.length; index++) {
-            selectors[labels[index] - firstLabel] = SampleSelector.of(parameters, specs.get(index));
+    private SampleSelectors(TreeParameters parameters, int[] treeNodeIds, List<NodeSpec> specs) {
+        firstNodeId = treeNodeIds[0];
+        selectors = new SampleSelector[treeNodeIds[treeNodeIds.length - 1] - firstNodeId + 1];
+        for (int index = 0; index < treeNodeIds.length; index++) {
+            selectors[treeNodeIds[index] - firstNodeId] = SampleSelector.of(parameters, specs.get(index));
         }
     }
 
     /** Selects the rows that {@code nodes} train on. */
     static SampleSelectors selectSamples(TreeParameters parameters, SharedValues.OpenNodes nodes) {
-        return new SampleSelectors(parameters, nodes.labels(), nodes.specs());
+        return new SampleSelectors(parameters, nodes.treeNodeIds(), nodes.specs());
     }
 
     /**
@@ -34,15 +34,15 @@ final class SampleSelectors {
             TreeParameters parameters, Level level, SharedValues.OpenNodes parents, long subtreeRowLimit) {
         List<NodeSpec> specs =
                 level.predictChildSpecs(parents.specs(), Math.max(subtreeRowLimit, parameters.leafSize()) + 1);
-        int firstLabel = level.getFirstChildLabel();
+        int firstNodeId = level.getFirstChildNodeId();
         return new SampleSelectors(
                 parameters,
-                IntStream.range(firstLabel, firstLabel + specs.size()).toArray(),
+                IntStream.range(firstNodeId, firstNodeId + specs.size()).toArray(),
                 specs);
     }
 
-    boolean containsRow(int label, long id) {
-        SampleSelector selector = findSelector(label);
+    boolean containsRow(int treeNodeId, long id) {
+        SampleSelector selector = findSelector(treeNodeId);
         return selector != null && selector.contains(id);
     }
 
@@ -50,13 +50,13 @@ final class SampleSelectors {
     boolean includesSamples(SampleSelectors other) {
         return IntStream.range(0, other.selectors.length).allMatch(index -> {
             SampleSelector required = other.selectors[index];
-            SampleSelector selector = findSelector(other.firstLabel + index);
+            SampleSelector selector = findSelector(other.firstNodeId + index);
             return required == null || (selector != null && selector.includesSample(required));
         });
     }
 
-    private @Nullable SampleSelector findSelector(int label) {
-        int index = label - firstLabel;
+    private @Nullable SampleSelector findSelector(int treeNodeId) {
+        int index = treeNodeId - firstNodeId;
         return index >= 0 && index < selectors.length ? selectors[index] : null;
     }
 }

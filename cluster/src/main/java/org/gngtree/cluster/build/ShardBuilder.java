@@ -63,13 +63,14 @@ final class ShardBuilder {
      */
     Result requestShard(
             String worker, BuildJob job, UpperTree tree, ShardPlan plan, int shardIndex, @Nullable Blob expectedBlob) {
-        int[] labels = plan.getLabels(shardIndex);
-        List<NodeSpec> specs = Arrays.stream(labels).mapToObj(tree::getSpec).toList();
+        int[] treeNodeIds = plan.getTreeNodeIds(shardIndex);
+        List<NodeSpec> specs =
+                Arrays.stream(treeNodeIds).mapToObj(tree::getSpec).toList();
         return node.peers()
                 .callNode(
                         worker,
                         BUILD_SHARD,
-                        new Request(job, tree.getLevels().size(), shardIndex, labels, specs, expectedBlob));
+                        new Request(job, tree.getLevels().size(), shardIndex, treeNodeIds, specs, expectedBlob));
     }
 
     private Result handleRequest(Workspace workspace, Request request) {
@@ -136,7 +137,7 @@ final class ShardBuilder {
                     request.job(),
                     request.levelCount(),
                     request.shardIndex(),
-                    new RowSegments.Collector(request.labels(), blocks));
+                    new RowSegments.Collector(request.treeNodeIds(), blocks));
             return true;
         });
 
@@ -166,12 +167,12 @@ final class ShardBuilder {
             BuildJob job,
             int levelCount,
             int shardIndex,
-            int[] labels,
+            int[] treeNodeIds,
             List<NodeSpec> specs,
             @Nullable Blob expectedBlob)
             implements BuildJob.Request {
         Request forwardFrom(String sender, Blob builtBlob) {
-            return new Request(job.forwardFrom(sender), levelCount, shardIndex, labels, specs, builtBlob);
+            return new Request(job.forwardFrom(sender), levelCount, shardIndex, treeNodeIds, specs, builtBlob);
         }
     }
 }

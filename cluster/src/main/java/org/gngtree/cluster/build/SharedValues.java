@@ -48,12 +48,12 @@ final class SharedValues {
             publishLevel(index, levels.get(index));
         }
         encodedValues.getValue("open-nodes-" + levels.size(), () -> {
-            int[] labels = tree.getOpenLabels();
+            int[] treeNodeIds = tree.getOpenNodeIds();
             return OPEN_NODES_CODEC
                     .encoder()
                     .apply(new OpenNodes(
-                            labels,
-                            Arrays.stream(labels).mapToObj(tree::getSpec).toList()));
+                            treeNodeIds,
+                            Arrays.stream(treeNodeIds).mapToObj(tree::getSpec).toList()));
         });
     }
 
@@ -65,7 +65,7 @@ final class SharedValues {
                         .encoder()
                         .apply(new ShardMap(
                                 plan.getShardCount(),
-                                IntStream.range(0, tree.getLabelCount())
+                                IntStream.range(0, tree.getTreeNodeCount())
                                         .map(plan::getShard)
                                         .toArray())));
     }
@@ -110,11 +110,11 @@ final class SharedValues {
         return value.toByteArray();
     }
 
-    /** The tree nodes that the next level splits, by ascending label. */
-    record OpenNodes(int[] labels, List<NodeSpec> specs) {}
+    /** The tree nodes that the next level splits, by ascending tree node id. */
+    record OpenNodes(int[] treeNodeIds, List<NodeSpec> specs) {}
 
-    /** The shard of each label of the complete upper tree, or -1. */
-    record ShardMap(int shardCount, int[] shardByLabel) {}
+    /** The shard of each tree node id of the complete upper tree, or -1. */
+    record ShardMap(int shardCount, int[] shardByNodeId) {}
 
     record PieceRequest(BuildJob job, String name, int offset) implements BuildJob.Request {}
 }

@@ -131,10 +131,10 @@ final class ShuffleStore {
                 partitions.stream().map(workspace::getPartitionState).toList();
         SharedValues.ShardMap shardMap = workspace.getValues().getShardMap(job);
         return Tasks.runWithPermit(sortPermits, () -> {
-            List<int[]> labels = states.stream()
-                    .map(state -> state.getLabels(job, levelCount))
+            List<int[]> treeNodeIds = states.stream()
+                    .map(state -> state.getTreeNodeIds(job, levelCount))
                     .toList();
-            return action.apply(new SortedRows(workspace.getDimension(), states, labels, shardMap));
+            return action.apply(new SortedRows(workspace.getDimension(), states, treeNodeIds, shardMap));
         });
     }
 

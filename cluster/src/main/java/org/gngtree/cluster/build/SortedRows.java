@@ -9,23 +9,23 @@ import org.gngtree.core.gng.RowGroups;
 
 /** The rows of a run of partitions in memory, as {@link RowSegments} ordered by shard and then by partition. Not thread-safe. */
 final class SortedRows {
-    private final List<int[]> labels;
+    private final List<int[]> treeNodeIds;
     private final RowBlock[] rows;
     private final RowGroups[] rowsByShard;
     private final InputChecksum[] checksums;
     private final int shardCount;
     private final RowSegments.Encoder encoder;
 
-    /** Reads the partitions {@code members}, whose rows have {@code labels}. */
-    SortedRows(int dimension, List<PartitionState> members, List<int[]> labels, SharedValues.ShardMap shardMap) {
-        this.labels = labels;
+    /** Reads the partitions {@code members}, whose rows have {@code treeNodeIds}. */
+    SortedRows(int dimension, List<PartitionState> members, List<int[]> treeNodeIds, SharedValues.ShardMap shardMap) {
+        this.treeNodeIds = treeNodeIds;
         this.rows = new RowBlock[members.size()];
         this.rowsByShard = new RowGroups[members.size()];
         this.checksums = new InputChecksum[members.size()];
         this.shardCount = shardMap.shardCount();
         this.encoder = new RowSegments.Encoder(dimension);
         for (int member = 0; member < members.size(); member++) {
-            readPartition(member, members.get(member), shardMap.shardByLabel());
+            readPartition(member, members.get(member), shardMap.shardByNodeId());
         }
     }
 
@@ -48,21 +48,21 @@ final class SortedRows {
         int shard = segmentIndex / rows.length;
         int member = segmentIndex % rows.length;
         RowGroups groups = rowsByShard[member];
-        int[] memberLabels = labels.get(member);
+        int[] memberNodeIds = treeNodeIds.get(member);
         for (int index = groups.getStart(shard); index < groups.getStart(shard + 1); index++) {
             int row = groups.getRowIndexes()[index];
-            encoder.addRow(rows[member], row, memberLabels[row]);
+            encoder.addRow(rows[member], row, memberNodeIds[row]);
         }
         return encoder.finishSegment();
     }
 
-    private void readPartition(int member, PartitionState state, int[] shardByLabel) {
+    private void readPartition(int member, PartitionState state, int[] shardByNodeId) {
         rowsByShard[member] = state.readRows(reader -> {
             PartitionState.LoadedRows loaded = state.loadRows(reader);
             rows[member] = loaded.rows();
             checksums[member] = loaded.checksum();
-            int[] shards = Arrays.stream(labels.get(member))
-                    .map(label -> shardByLabel[label])
+            int[] shards = Arrays.stream(treeNodeIds.get(member))
+                    .map(treeNodeId -> shardByNodeId[treeNodeId])
                     .toArray();
             return RowGroups.sort(shards, shardCount, 0);
         });

@@ -39,7 +39,7 @@ final class UpperTreeGrower {
     /** Returns the complete upper tree. After an exception, another call continues from the last finished level. */
     UpperTree growTree(Runnable checkActive) {
         UpperTree tree = upperTree != null ? upperTree : restoreOrCreateTree();
-        for (upperTree = tree; tree.getOpenLabels().length > 0; upperTree = tree) {
+        for (upperTree = tree; tree.getOpenNodeIds().length > 0; upperTree = tree) {
             checkActive.run();
             int levelCount = tree.getLevels().size();
             // The number of levels is unknown in advance, and each tends to have fewer rows than the last.
@@ -48,7 +48,8 @@ final class UpperTreeGrower {
             Level level = tree.createLevel(services.levelTrainer.trainLevel(workspace, job, tree, checkActive));
             workspace.getValues().publishLevel(levelCount, level);
             tree = tree.grow(
-                    level, services.reduceTree.reduceAll(workspace, job, new PartitionTask.TakeCensus(levelCount + 1)));
+                    level,
+                    services.reduceTree.reduceAll(workspace, job, new PartitionTask.CountChildren(levelCount + 1)));
             saveCheckpointInBackground(tree);
         }
         return tree;

@@ -120,7 +120,7 @@ final class Workspace {
                 levelCount, () -> SampleSelectors.selectSamples(parameters, values.getOpenNodes(job, levelCount)));
     }
 
-    /** Returns selectors that normally include those of {@link #getSelectors}, and are known before the census. */
+    /** Returns selectors that normally include those of {@link #getSelectors}, and are known before the child statistics. */
     SampleSelectors getCandidateSelectors(BuildJob job, int levelCount) {
         return candidateSelectorsByLevel.getValue(
                 levelCount,

@@ -61,25 +61,25 @@ public final class TreeBrowser {
         Version version = catalog.requireDataset(dataset).requireVersion(versionNumber);
         Manifest manifest = manifests.getManifest(catalog, version.buildId()).manifest();
         UpperTree tree = manifest.getUpperTree();
-        int label = UpperTree.ROOT_LABEL;
+        int treeNodeId = UpperTree.ROOT_NODE_ID;
         int depth = 0;
-        for (; depth < childIndexes.size() && manifest.getPlan().getShard(label) == ShardPlan.NO_SHARD; depth++) {
-            int[] childLabels = tree.getChildLabels(label);
+        for (; depth < childIndexes.size() && manifest.getPlan().getShard(treeNodeId) == ShardPlan.NO_SHARD; depth++) {
+            int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
             int childIndex = childIndexes.get(depth);
-            if (childIndex >= childLabels.length
-                    || tree.getSpec(childLabels[childIndex]).rowCount() == 0) {
+            if (childIndex >= childNodeIds.length
+                    || tree.getSpec(childNodeIds[childIndex]).rowCount() == 0) {
                 throw createNotFound(childIndexes);
             }
-            label = childLabels[childIndex];
+            treeNodeId = childNodeIds[childIndex];
         }
-        int shard = manifest.getPlan().getShard(label);
+        int shard = manifest.getPlan().getShard(treeNodeId);
         if (shard == ShardPlan.NO_SHARD) {
-            return describeUpperNode(manifest, label, version.number(), childIndexes);
+            return describeUpperNode(manifest, treeNodeId, version.number(), childIndexes);
         }
-        int subtreeIndex = Arrays.stream(manifest.getPlan().getLabels(shard))
+        int subtreeIndex = Arrays.stream(manifest.getPlan().getTreeNodeIds(shard))
                 .boxed()
                 .toList()
-                .indexOf(label);
+                .indexOf(treeNodeId);
         Blob blob = catalog.requireBlob(catalog.getBuildKey(version.buildId()).getShardName(shard));
         return callReplica(new SubtreeRequest(version.number(), blob, shard, subtreeIndex, childIndexes, depth));
     }
@@ -95,13 +95,14 @@ public final class TreeBrowser {
         return replies.getFirst();
     }
 
-    private static TreeNodeStatus describeUpperNode(Manifest manifest, int label, long version, List<Integer> path) {
+    private static TreeNodeStatus describeUpperNode(
+            Manifest manifest, int treeNodeId, long version, List<Integer> path) {
         UpperTree tree = manifest.getUpperTree();
-        int[] childLabels = tree.getChildLabels(label);
+        int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
         List<TreeNodeStatus.Child> children = new ArrayList<>();
-        for (int index = 0; index < childLabels.length; index++) {
-            long rowCount = tree.getSpec(childLabels[index]).rowCount();
-            int shard = manifest.getPlan().getShard(childLabels[index]);
+        for (int index = 0; index < childNodeIds.length; index++) {
+            long rowCount = tree.getSpec(childNodeIds[index]).rowCount();
+            int shard = manifest.getPlan().getShard(childNodeIds[index]);
             if (rowCount > 0) {
                 children.add(new TreeNodeStatus.Child(
                         index,
@@ -110,7 +111,7 @@ public final class TreeBrowser {
                         shard == ShardPlan.NO_SHARD ? null : shard));
             }
         }
-        NodeSpec spec = tree.getSpec(label);
+        NodeSpec spec = tree.getSpec(treeNodeId);
         return new TreeNodeStatus(
                 version, formatPath(path), spec.rowCount(), spec.minId(), spec.maxId(), null, null, null, children);
     }

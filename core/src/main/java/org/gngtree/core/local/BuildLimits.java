@@ -19,7 +19,7 @@ record BuildLimits(
     private static final int MIN_SHARD_BYTES = 4 << 20;
     private static final int TASKS_PER_THREAD = 4;
 
-    /** A row's id, label and index. */
+    /** A row's id, tree node id and index. */
     private static final int ROW_OVERHEAD_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     static BuildLimits compute(

@@ -86,16 +86,17 @@ public final class LocalBuilder {
         long startNanos = System.nanoTime();
         IntFunction<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
         long loadNanos = System.nanoTime() - startNanos;
-        int[] labels = plan.getLabels(shard);
+        int[] treeNodeIds = plan.getTreeNodeIds(shard);
         ShardResult result = StagingDirectory.writeDurably(LocalIndex.getShardPath(directory, shard), output -> {
-            ShardWriter writer = new ShardWriter(output, LocalIndex.INSTANCE_ID, tree.getDimension(), labels.length);
+            ShardWriter writer =
+                    new ShardWriter(output, LocalIndex.INSTANCE_ID, tree.getDimension(), treeNodeIds.length);
             long constructionNanos = loadNanos;
             double squaredError = 0;
             RowBlock leafRows = new RowBlock(tree.getDimension(), 0);
-            for (int index = 0; index < labels.length; index++) {
+            for (int index = 0; index < treeNodeIds.length; index++) {
                 constructionNanos -= System.nanoTime();
                 Subtree subtree = SubtreeBuilder.build(
-                        tree.getParameters(), tree.getSpec(labels[index]), subtreeRows.apply(index));
+                        tree.getParameters(), tree.getSpec(treeNodeIds[index]), subtreeRows.apply(index));
                 constructionNanos += System.nanoTime();
                 writer.writeSubtree(subtree);
                 squaredError += computeSquaredError(subtree, leafRows);

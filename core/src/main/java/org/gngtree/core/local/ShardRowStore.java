@@ -65,8 +65,8 @@ final class ShardRowStore {
         Path path = getSpillPath(shard);
         try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(
                 Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)))) {
-            for (int label : plan.getLabels(shard)) {
-                RowBlock rows = copySubtreeRows(batch, label);
+            for (int treeNodeId : plan.getTreeNodeIds(shard)) {
+                RowBlock rows = copySubtreeRows(batch, treeNodeId);
                 output.writeInt(rows.getSerializedSize());
                 output.write(Buffers.encode(rows.getSerializedSize(), rows::writeTo));
             }
@@ -74,14 +74,14 @@ final class ShardRowStore {
         return path;
     }
 
-    private RowBlock copySubtreeRows(List<PartitionedBlock> blocks, int label) {
+    private RowBlock copySubtreeRows(List<PartitionedBlock> blocks, int treeNodeId) {
         int rowCount = 0;
         for (PartitionedBlock block : blocks) {
-            rowCount += block.countRows(label);
+            rowCount += block.countRows(treeNodeId);
         }
         RowBlock rows = buffers.getEmptyBlock(rowCount);
         for (PartitionedBlock block : blocks) {
-            block.appendRows(label, rows);
+            block.appendRows(treeNodeId, rows);
         }
         return rows;
     }
@@ -91,14 +91,15 @@ final class ShardRowStore {
      * of that function. Deletes the shard's temporary file. Thread-safe across shards.
      */
     IntFunction<RowBlock> takeSubtreeRows(int shard) throws IOException {
-        int[] labels = plan.getLabels(shard);
+        int[] treeNodeIds = plan.getTreeNodeIds(shard);
         Path path = getSpillPath(shard);
         if (!Files.exists(path)) {
-            return index -> copySubtreeRows(residentRows, labels[index]);
+            return index -> copySubtreeRows(residentRows, treeNodeIds[index]);
         }
-        List<RowBlock> subtrees = Arrays.stream(labels)
-                .mapToObj(label -> new RowBlock(
-                        tree.getDimension(), Math.toIntExact(tree.getSpec(label).rowCount())))
+        List<RowBlock> subtrees = Arrays.stream(treeNodeIds)
+                .mapToObj(treeNodeId -> new RowBlock(
+                        tree.getDimension(),
+                        Math.toIntExact(tree.getSpec(treeNodeId).rowCount())))
                 .toList();
         long remainingBytes = Files.size(path);
         try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {

@@ -10,7 +10,7 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.Splitter;
-import org.gngtree.core.tree.Census;
+import org.gngtree.core.tree.ChildStatistics;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.PartitionedBlock;
 import org.gngtree.core.tree.UpperTree;
@@ -31,9 +31,9 @@ final class UpperTreeBuilder {
 
     UpperTree growTree(UpperTree root) throws IOException {
         UpperTree tree = root;
-        while (tree.getOpenLabels().length > 0) {
+        while (tree.getOpenNodeIds().length > 0) {
             Level level = tree.createLevel(trainOpenNodes(tree));
-            tree = tree.grow(level, takeCensus(tree, level));
+            tree = tree.grow(level, countChildren(tree, level));
         }
         return tree;
     }
@@ -43,15 +43,15 @@ final class UpperTreeBuilder {
         List<Splitter> splitters = new ArrayList<>();
         List<Sample> samples = new ArrayList<>();
         long sampleRowCount = 0;
-        for (int label : tree.getOpenLabels()) {
-            SampleSelector selector = SampleSelector.of(tree.getParameters(), tree.getSpec(label));
+        for (int treeNodeId : tree.getOpenNodeIds()) {
+            SampleSelector selector = SampleSelector.of(tree.getParameters(), tree.getSpec(treeNodeId));
             sampleRowCount += selector.getExpectedRowCount();
             if (sampleRowCount > limits.sampleRowCount() && !samples.isEmpty()) {
                 splitters.addAll(trainSamples(tree, samples));
                 samples.clear();
                 sampleRowCount = selector.getExpectedRowCount();
             }
-            samples.add(new Sample(label, selector));
+            samples.add(new Sample(treeNodeId, selector));
         }
         splitters.addAll(trainSamples(tree, samples));
         return splitters;
@@ -79,20 +79,20 @@ final class UpperTreeBuilder {
         return pool.mapAll(indexes, index -> samples.get(index).train(tree, copiedRows.get(index)));
     }
 
-    private Census takeCensus(UpperTree tree, Level level) throws IOException {
+    private ChildStatistics countChildren(UpperTree tree, Level level) throws IOException {
         List<Level> levels = new ArrayList<>(tree.getLevels());
         levels.add(level);
-        AtomicReference<Census> total = new AtomicReference<>(Census.createEmpty(level));
+        AtomicReference<ChildStatistics> total = new AtomicReference<>(ChildStatistics.createEmpty(level));
         input.scanBatches(
                 levels,
                 blocks -> pool.mapAll(blocks, block -> {
-                    total.accumulateAndGet(block.takeCensus(level), Census::merge);
+                    total.accumulateAndGet(block.countChildren(level), ChildStatistics::merge);
                     return block;
                 }));
         return Objects.requireNonNull(total.get());
     }
 
-    private record Sample(int label, SampleSelector selector) {
+    private record Sample(int treeNodeId, SampleSelector selector) {
         /** The margin is several standard deviations of the sample size, so a block rarely grows. */
         int estimateCapacity() {
             return (int) (selector.getExpectedRowCount() * 17 / 16);
@@ -100,13 +100,13 @@ final class UpperTreeBuilder {
 
         RowBlock appendRows(List<PartitionedBlock> blocks, RowBlock destination) {
             for (PartitionedBlock block : blocks) {
-                block.appendSample(label, selector, destination);
+                block.appendSample(treeNodeId, selector, destination);
             }
             return destination;
         }
 
         Splitter train(UpperTree tree, RowBlock rows) {
-            return GngState.train(tree.getParameters(), tree.getSpec(label), rows);
+            return GngState.train(tree.getParameters(), tree.getSpec(treeNodeId), rows);
         }
     }
 }

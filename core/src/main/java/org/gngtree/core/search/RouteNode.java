@@ -33,20 +33,21 @@ record RouteNode(
     static @Nullable RouteNode createRoot(Manifest manifest) {
         Map<Integer, Location> locations = new HashMap<>();
         for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
-            int[] labels = manifest.getPlan().getLabels(shard);
+            int[] treeNodeIds = manifest.getPlan().getTreeNodeIds(shard);
             List<SubtreeSummary> subtrees = manifest.getSummary(shard).decodeSubtrees();
-            for (int index = 0; index < labels.length; index++) {
-                locations.put(labels[index], new Location(subtrees.get(index).region(), shard, index));
+            for (int index = 0; index < treeNodeIds.length; index++) {
+                locations.put(
+                        treeNodeIds[index], new Location(subtrees.get(index).region(), shard, index));
             }
         }
-        return createNode(manifest.getUpperTree(), UpperTree.ROOT_LABEL, 0, locations);
+        return createNode(manifest.getUpperTree(), UpperTree.ROOT_NODE_ID, 0, locations);
     }
 
     private static @Nullable RouteNode createNode(
-            UpperTree tree, int label, int childIndex, Map<Integer, Location> locations) {
-        Splitter splitter = tree.getSplitter(label);
+            UpperTree tree, int treeNodeId, int childIndex, Map<Integer, Location> locations) {
+        Splitter splitter = tree.getSplitter(treeNodeId);
         if (splitter == null) {
-            Location location = locations.get(label);
+            Location location = locations.get(treeNodeId);
             return location == null
                     ? null
                     : new RouteNode(
@@ -58,10 +59,10 @@ record RouteNode(
                             null,
                             List.of());
         }
-        int[] childLabels = tree.getChildLabels(label);
+        int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
         List<RouteNode> children = new ArrayList<>();
-        for (int index = 0; index < childLabels.length; index++) {
-            RouteNode child = createNode(tree, childLabels[index], index, locations);
+        for (int index = 0; index < childNodeIds.length; index++) {
+            RouteNode child = createNode(tree, childNodeIds[index], index, locations);
             if (child != null) {
                 children.add(child);
             }

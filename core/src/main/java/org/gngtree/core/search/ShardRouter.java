@@ -69,14 +69,14 @@ public final class ShardRouter {
 
     /** Follows the splitters, or the nearest centres of the regions if the splitters lead to a node without rows. */
     private int findHomeShard(float[] vector, RouteNode rootNode) {
-        int label = UpperTree.ROOT_LABEL;
-        for (Splitter splitter = upperTree.getSplitter(label);
+        int treeNodeId = UpperTree.ROOT_NODE_ID;
+        for (Splitter splitter = upperTree.getSplitter(treeNodeId);
                 splitter != null;
-                splitter = upperTree.getSplitter(label)) {
-            label = upperTree.getChildLabels(label)[splitter.findNearestChild(vector)];
+                splitter = upperTree.getSplitter(treeNodeId)) {
+            treeNodeId = upperTree.getChildNodeIds(treeNodeId)[splitter.findNearestChild(vector)];
         }
-        if (plan.getShard(label) != ShardPlan.NO_SHARD) {
-            return plan.getShard(label);
+        if (plan.getShard(treeNodeId) != ShardPlan.NO_SHARD) {
+            return plan.getShard(treeNodeId);
         }
         RouteNode node = rootNode;
         while (!node.children().isEmpty()) {

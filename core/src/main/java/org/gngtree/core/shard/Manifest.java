@@ -42,21 +42,21 @@ public final class Manifest {
             throw new IllegalArgumentException(
                     "got %d shard summaries, expected %d".formatted(summaries.size(), plan.getShardCount()));
         }
-        byte[][] subtreeHashes = new byte[upperTree.getLabelCount()][];
+        byte[][] subtreeHashes = new byte[upperTree.getTreeNodeCount()][];
         long leafSum = 0;
         int leafSizeMax = 0;
         for (int shard = 0; shard < summaries.size(); shard++) {
-            int[] labels = plan.getLabels(shard);
+            int[] treeNodeIds = plan.getTreeNodeIds(shard);
             List<SubtreeSummary> subtrees = summaries.get(shard).decodeSubtrees();
-            checkRowCounts(upperTree, shard, labels, subtrees);
-            for (int index = 0; index < labels.length; index++) {
+            checkRowCounts(upperTree, shard, treeNodeIds, subtrees);
+            for (int index = 0; index < treeNodeIds.length; index++) {
                 SubtreeSummary subtree = subtrees.get(index);
-                subtreeHashes[labels[index]] = subtree.hash();
+                subtreeHashes[treeNodeIds[index]] = subtree.hash();
                 leafSum += subtree.leafCount();
                 leafSizeMax = Math.max(leafSizeMax, subtree.maxLeafSize());
             }
         }
-        byte[] rootHash = hashUpperNode(upperTree, UpperTree.ROOT_LABEL, subtreeHashes);
+        byte[] rootHash = hashUpperNode(upperTree, UpperTree.ROOT_NODE_ID, subtreeHashes);
         this.treeDigest = HexFormat.of().formatHex(rootHash == null ? TreeHash.hashEmptyTree() : rootHash);
         this.leafCount = leafSum;
         this.maxLeafSize = leafSizeMax;
@@ -72,9 +72,9 @@ public final class Manifest {
         return new Manifest(upperTree, targetRowCount, summaries);
     }
 
-    private static void checkRowCounts(UpperTree tree, int shard, int[] labels, List<SubtreeSummary> subtrees) {
-        long[] expected = Arrays.stream(labels)
-                .mapToLong(label -> tree.getSpec(label).rowCount())
+    private static void checkRowCounts(UpperTree tree, int shard, int[] treeNodeIds, List<SubtreeSummary> subtrees) {
+        long[] expected = Arrays.stream(treeNodeIds)
+                .mapToLong(treeNodeId -> tree.getSpec(treeNodeId).rowCount())
                 .toArray();
         long[] actual = subtrees.stream().mapToLong(SubtreeSummary::rowCount).toArray();
         if (!Arrays.equals(expected, actual)) {
@@ -84,14 +84,14 @@ public final class Manifest {
     }
 
     /** Returns null for a node without rows. */
-    private static byte @Nullable [] hashUpperNode(UpperTree tree, int label, byte[][] subtreeHashes) {
-        Splitter splitter = tree.getSplitter(label);
+    private static byte @Nullable [] hashUpperNode(UpperTree tree, int treeNodeId, byte[][] subtreeHashes) {
+        Splitter splitter = tree.getSplitter(treeNodeId);
         if (splitter == null) {
-            return subtreeHashes[label];
+            return subtreeHashes[treeNodeId];
         }
-        int[] childLabels = tree.getChildLabels(label);
+        int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
         return TreeHash.hashInnerNode(
-                splitter, childIndex -> hashUpperNode(tree, childLabels[childIndex], subtreeHashes));
+                splitter, childIndex -> hashUpperNode(tree, childNodeIds[childIndex], subtreeHashes));
     }
 
     public UpperTree getUpperTree() {

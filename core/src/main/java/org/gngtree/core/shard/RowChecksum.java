@@ -5,7 +5,7 @@ import org.gngtree.core.kernel.Hashes;
 
 /**
  * An order-independent checksum of (id, row) pairs. The checksums of disjoint sets add up, with wrapping, to the checksum
- * of their union. It detects lost, repeated, altered and mislabelled rows; it is not cryptographic.
+ * of their union. It detects lost, repeated, altered and misnumbered rows; it is not cryptographic.
  */
 public final class RowChecksum {
     private RowChecksum() {}

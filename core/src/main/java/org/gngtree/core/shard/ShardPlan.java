@@ -11,22 +11,22 @@ import org.gngtree.core.tree.UpperTree;
  * Immutable.
  */
 public final class ShardPlan {
-    /** The shard of a label that is not a subtree. */
+    /** The shard of a tree node id that is not a subtree. */
     public static final int NO_SHARD = -1;
 
-    private final List<int[]> shardLabels;
+    private final List<int[]> shardNodeIds;
     private final long[] rowCounts;
-    private final int[] shardOfLabel;
+    private final int[] shardOfNodeId;
 
-    private ShardPlan(UpperTree tree, List<int[]> shardLabels) {
-        this.shardLabels = shardLabels;
-        rowCounts = new long[shardLabels.size()];
-        shardOfLabel = new int[tree.getLabelCount()];
-        Arrays.fill(shardOfLabel, NO_SHARD);
+    private ShardPlan(UpperTree tree, List<int[]> shardNodeIds) {
+        this.shardNodeIds = shardNodeIds;
+        rowCounts = new long[shardNodeIds.size()];
+        shardOfNodeId = new int[tree.getTreeNodeCount()];
+        Arrays.fill(shardOfNodeId, NO_SHARD);
         for (int shard = 0; shard < rowCounts.length; shard++) {
-            for (int label : shardLabels.get(shard)) {
-                shardOfLabel[label] = shard;
-                rowCounts[shard] += tree.getSpec(label).rowCount();
+            for (int treeNodeId : shardNodeIds.get(shard)) {
+                shardOfNodeId[treeNodeId] = shard;
+                rowCounts[shard] += tree.getSpec(treeNodeId).rowCount();
             }
         }
     }
@@ -39,46 +39,49 @@ public final class ShardPlan {
         if (targetRowCount < 1) {
             throw new IllegalArgumentException("targetRowCount must be positive, got " + targetRowCount);
         }
-        if (tree.getOpenLabels().length > 0) {
+        if (tree.getOpenNodeIds().length > 0) {
             throw new IllegalArgumentException(
-                    "the upper tree still has " + tree.getOpenLabels().length + " open labels");
+                    "the upper tree still has " + tree.getOpenNodeIds().length + " open tree nodes");
         }
-        long rowCount = tree.getSpec(UpperTree.ROOT_LABEL).rowCount();
+        long rowCount = tree.getSpec(UpperTree.ROOT_NODE_ID).rowCount();
         long rangeSize = Math.ceilDiv(rowCount, Math.max(1, Math.ceilDiv(rowCount, targetRowCount)));
         List<IntStream.Builder> shards = new ArrayList<>();
         long firstRow = 0;
         long shardRowCount = 0;
-        for (int label : tree.getSubtreeLabels()) {
-            long subtreeRowCount = tree.getSpec(label).rowCount();
+        for (int treeNodeId : tree.getSubtreeNodeIds()) {
+            long subtreeRowCount = tree.getSpec(treeNodeId).rowCount();
             if (shards.isEmpty()
                     || firstRow + subtreeRowCount / 2 >= shards.size() * rangeSize
                     || shardRowCount + subtreeRowCount > rangeSize + rangeSize / 4) {
                 shards.add(IntStream.builder());
                 shardRowCount = 0;
             }
-            shards.getLast().add(label);
+            shards.getLast().add(treeNodeId);
             shardRowCount += subtreeRowCount;
             firstRow += subtreeRowCount;
         }
         return new ShardPlan(
-                tree, shards.stream().map(labels -> labels.build().toArray()).toList());
+                tree,
+                shards.stream()
+                        .map(treeNodeIds -> treeNodeIds.build().toArray())
+                        .toList());
     }
 
     public int getShardCount() {
         return rowCounts.length;
     }
 
-    /** Returns the labels of the shard's subtrees, in file order. */
-    public int[] getLabels(int shard) {
-        return shardLabels.get(shard).clone();
+    /** Returns the tree node ids of the shard's subtrees, in file order. */
+    public int[] getTreeNodeIds(int shard) {
+        return shardNodeIds.get(shard).clone();
     }
 
     public long getRowCount(int shard) {
         return rowCounts[shard];
     }
 
-    /** Returns the shard that holds the subtree {@code label}, or {@link #NO_SHARD}. */
-    public int getShard(int label) {
-        return shardOfLabel[label];
+    /** Returns the shard that holds the subtree {@code treeNodeId}, or {@link #NO_SHARD}. */
+    public int getShard(int treeNodeId) {
+        return shardOfNodeId[treeNodeId];
     }
 }

@@ -69,7 +69,7 @@ public final class ShardSummary {
         return rowChecksum;
     }
 
-    /** Decodes the subtrees' summaries, in the order of the shard's labels. Their regions are rounded outward. */
+    /** Decodes the subtrees' summaries, in the order of the shard's tree node ids. Their regions are rounded outward. */
     public List<SubtreeSummary> decodeSubtrees() {
         ByteBuffer buffer = Buffers.wrap(bytes).position(subtreeOffset);
         int dimension = buffer.getInt();

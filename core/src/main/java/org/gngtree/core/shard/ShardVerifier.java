@@ -50,24 +50,27 @@ public final class ShardVerifier {
         if (!shard.getSummary().equals(summary)) {
             reporter.accept("the file's summary differs from the manifest's");
         }
-        int[] labels = manifest.getPlan().getLabels(shardIndex);
+        int[] treeNodeIds = manifest.getPlan().getTreeNodeIds(shardIndex);
         UpperTree upperTree = manifest.getUpperTree();
-        if (shard.getSubtrees().size() != labels.length || shard.getDimension() != upperTree.getDimension()) {
+        if (shard.getSubtrees().size() != treeNodeIds.length || shard.getDimension() != upperTree.getDimension()) {
             reporter.accept("the file has %d subtrees of dimension %d, expected %d of dimension %d"
                     .formatted(
-                            shard.getSubtrees().size(), shard.getDimension(), labels.length, upperTree.getDimension()));
+                            shard.getSubtrees().size(),
+                            shard.getDimension(),
+                            treeNodeIds.length,
+                            upperTree.getDimension()));
             return;
         }
         List<SubtreeSummary> subtreeSummaries = summary.decodeSubtrees();
         long rowChecksum = 0;
-        for (int index = 0; index < labels.length; index++) {
-            int label = labels[index];
+        for (int index = 0; index < treeNodeIds.length; index++) {
+            int treeNodeId = treeNodeIds[index];
             SubtreeVerifier verifier = new SubtreeVerifier(
                     upperTree,
                     shard.getSubtrees().get(index),
                     splitters.get(index),
-                    problem -> reporter.accept("subtree " + label + ": " + problem));
-            rowChecksum += verifier.verifySubtree(label, subtreeSummaries.get(index));
+                    problem -> reporter.accept("subtree " + treeNodeId + ": " + problem));
+            rowChecksum += verifier.verifySubtree(treeNodeId, subtreeSummaries.get(index));
         }
         if (rowChecksum != summary.getRowChecksum()) {
             reporter.accept(

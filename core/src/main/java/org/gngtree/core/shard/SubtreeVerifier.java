@@ -49,18 +49,18 @@ final class SubtreeVerifier {
     }
 
     /** Reports all problems and returns the subtree's row checksum. */
-    long verifySubtree(int label, SubtreeSummary expected) throws IOException {
-        for (int child = label; child != UpperTree.ROOT_LABEL; child = upperTree.getParentLabel(child)) {
-            int parent = upperTree.getParentLabel(child);
+    long verifySubtree(int treeNodeId, SubtreeSummary expected) throws IOException {
+        for (int child = treeNodeId; child != UpperTree.ROOT_NODE_ID; child = upperTree.getParentNodeId(child)) {
+            int parent = upperTree.getParentNodeId(child);
             Splitter splitter = Objects.requireNonNull(upperTree.getSplitter(parent));
             assignments.add(new Assignment(
-                    "upper node " + parent, splitter, Arrays.binarySearch(upperTree.getChildLabels(parent), child)));
+                    "upper node " + parent, splitter, Arrays.binarySearch(upperTree.getChildNodeIds(parent), child)));
         }
         ProjectedCodes projectedCodes = subtree.getProjectedCodes();
         if (projectedCodes != null && !projectedCodes.getProjection().isValid()) {
             reporter.accept("the projection can lengthen a vector");
         }
-        NodeSpec spec = upperTree.getSpec(label);
+        NodeSpec spec = upperTree.getSpec(treeNodeId);
         enclosingBounds.add(new Bounds("the manifest", expected.region(), spec.minId(), spec.maxId()));
         SubtreeSummary actual =
                 SubtreeSummary.summarizeSubtree(subtree.getRoot(), verifyNode(subtree.getRoot(), "root"));

@@ -12,111 +12,112 @@ import org.gngtree.core.gng.Splitter;
 
 /**
  * The splitters of the upper tree nodes that are split together. Their children, empty ones included, get consecutive
- * labels in the order of parent label and child index. Immutable and thread-safe.
+ * tree node ids in the order of parent tree node id and child index. Immutable and thread-safe.
  */
 public final class Level {
     private static final int VERSION_INITIAL = 1;
     private static final int PREFERRED_ROWS_PER_PARENT = 32;
 
-    private final int[] parentLabels;
+    private final int[] parentNodeIds;
     private final List<Splitter> splitters;
 
-    /** The label of each parent's first child, followed by the end of the last parent's labels. */
-    private final int[] firstChildLabels;
+    /** The tree node id of each parent's first child, followed by the end of the last parent's tree node ids. */
+    private final int[] firstChildNodeIds;
 
-    /** The index in {@link #parentLabels} of each label from the first parent's on, or {@link RowGroups#NO_GROUP}. */
+    /** The index in {@link #parentNodeIds} of each tree node id from the first parent's on, or {@link RowGroups#NO_GROUP}. */
     private final int[] parentIndexes;
 
-    Level(int[] parentLabels, List<Splitter> splitters, int firstChildLabel) {
-        if (parentLabels.length == 0 || splitters.size() != parentLabels.length) {
-            throw new IllegalArgumentException("a level needs one splitter for each of at least one open label, got "
-                    + splitters.size() + " splitters for " + parentLabels.length + " labels");
+    Level(int[] parentNodeIds, List<Splitter> splitters, int firstChildNodeId) {
+        if (parentNodeIds.length == 0 || splitters.size() != parentNodeIds.length) {
+            throw new IllegalArgumentException(
+                    "a level needs one splitter for each of at least one open tree node, got " + splitters.size()
+                            + " splitters for " + parentNodeIds.length + " tree node ids");
         }
-        this.parentLabels = parentLabels;
+        this.parentNodeIds = parentNodeIds;
         this.splitters = List.copyOf(splitters);
-        this.firstChildLabels = new int[parentLabels.length + 1];
-        this.parentIndexes = new int[parentLabels[parentLabels.length - 1] - parentLabels[0] + 1];
+        this.firstChildNodeIds = new int[parentNodeIds.length + 1];
+        this.parentIndexes = new int[parentNodeIds[parentNodeIds.length - 1] - parentNodeIds[0] + 1];
         Arrays.fill(parentIndexes, RowGroups.NO_GROUP);
-        firstChildLabels[0] = firstChildLabel;
-        for (int parent = 0; parent < parentLabels.length; parent++) {
-            firstChildLabels[parent + 1] =
-                    firstChildLabels[parent] + splitters.get(parent).getChildCount();
-            parentIndexes[parentLabels[parent] - parentLabels[0]] = parent;
+        firstChildNodeIds[0] = firstChildNodeId;
+        for (int parent = 0; parent < parentNodeIds.length; parent++) {
+            firstChildNodeIds[parent + 1] =
+                    firstChildNodeIds[parent] + splitters.get(parent).getChildCount();
+            parentIndexes[parentNodeIds[parent] - parentNodeIds[0]] = parent;
         }
     }
 
     /**
-     * Returns the number of rows from which {@link #advanceLabels} is efficient. With fewer, loading a splitter's centres
+     * Returns the number of rows from which {@link #assignRows} is efficient. With fewer, loading a splitter's centres
      * takes longer than assigning its rows.
      */
     public int getPreferredRowCount() {
-        return parentLabels.length * PREFERRED_ROWS_PER_PARENT;
+        return parentNodeIds.length * PREFERRED_ROWS_PER_PARENT;
     }
 
-    public boolean splitsLabel(int label) {
-        return getParentIndex(label) != RowGroups.NO_GROUP;
+    public boolean splitsNode(int treeNodeId) {
+        return getParentIndex(treeNodeId) != RowGroups.NO_GROUP;
     }
 
-    private int getParentIndex(int label) {
-        int offset = label - parentLabels[0];
+    private int getParentIndex(int treeNodeId) {
+        int offset = treeNodeId - parentNodeIds[0];
         return offset >= 0 && offset < parentIndexes.length ? parentIndexes[offset] : RowGroups.NO_GROUP;
     }
 
-    /** Gives each row whose label this level splits the label of its child. {@code labels[i]} belongs to row i. */
-    public void advanceLabels(RowBlock rows, int[] labels) {
-        RowGroups groups = RowGroups.sort(findParents(labels, rows.getRowCount()), parentLabels.length, 0);
+    /** Gives each row whose tree node id this level splits the tree node id of its child. {@code treeNodeIds[i]} belongs to row i. */
+    public void assignRows(RowBlock rows, int[] treeNodeIds) {
+        RowGroups groups = RowGroups.sort(findParents(treeNodeIds, rows.getRowCount()), parentNodeIds.length, 0);
         int[] rowIndexes = groups.getRowIndexes();
         int[] childIndexes = new int[rowIndexes.length];
-        for (int parent = 0; parent < parentLabels.length; parent++) {
+        for (int parent = 0; parent < parentNodeIds.length; parent++) {
             int start = groups.getStart(parent);
             int end = groups.getStart(parent + 1);
             if (start < end) {
                 splitters.get(parent).assignRows(rows, rowIndexes, start, end, childIndexes);
-                storeLabels(firstChildLabels[parent], childIndexes, rowIndexes, start, end, labels);
+                storeNodeIds(firstChildNodeIds[parent], childIndexes, rowIndexes, start, end, treeNodeIds);
             }
         }
     }
 
-    private int[] findParents(int[] labels, int rowCount) {
+    private int[] findParents(int[] treeNodeIds, int rowCount) {
         int[] parents = new int[rowCount];
         for (int row = 0; row < rowCount; row++) {
-            parents[row] = getParentIndex(labels[row]);
+            parents[row] = getParentIndex(treeNodeIds[row]);
         }
         return parents;
     }
 
-    private static void storeLabels(
-            int firstLabel, int[] childIndexes, int[] rowIndexes, int start, int end, int[] labels) {
+    private static void storeNodeIds(
+            int firstNodeId, int[] childIndexes, int[] rowIndexes, int start, int end, int[] treeNodeIds) {
         for (int index = start; index < end; index++) {
-            labels[rowIndexes[index]] = firstLabel + childIndexes[index];
+            treeNodeIds[rowIndexes[index]] = firstNodeId + childIndexes[index];
         }
     }
 
-    /** Counts the rows whose label is a child of this level. The row with {@code labels[i]} has id {@code firstId + i}. */
-    public Census takeCensus(long firstId, int[] labels) {
-        Census census = Census.createEmpty(this);
+    /** Counts the rows whose tree node id is a child of this level. The row with {@code treeNodeIds[i]} has id {@code firstId + i}. */
+    public ChildStatistics countChildren(long firstId, int[] treeNodeIds) {
+        ChildStatistics statistics = ChildStatistics.createEmpty(this);
         int childCount = getChildCount();
-        for (int row = 0; row < labels.length; row++) {
-            int child = labels[row] - firstChildLabels[0];
+        for (int row = 0; row < treeNodeIds.length; row++) {
+            int child = treeNodeIds[row] - firstChildNodeIds[0];
             if (child >= 0 && child < childCount) {
-                census.addRows(child, 1, firstId + row, firstId + row);
+                statistics.addRows(child, 1, firstId + row, firstId + row);
             }
         }
-        return census;
+        return statistics;
     }
 
-    int[] getParentLabels() {
-        return parentLabels;
+    int[] getParentNodeIds() {
+        return parentNodeIds;
     }
 
     List<Splitter> getSplitters() {
         return splitters;
     }
 
-    /** Returns the specs that the children of {@code parents}, in label order, would have with {@code rowCount} rows each. */
+    /** Returns the specs that the children of {@code parents}, in tree node id order, would have with {@code rowCount} rows each. */
     public List<NodeSpec> predictChildSpecs(List<NodeSpec> parents, long rowCount) {
         List<NodeSpec> children = new ArrayList<>(getChildCount());
-        for (int index = 0; index < parentLabels.length; index++) {
+        for (int index = 0; index < parentNodeIds.length; index++) {
             NodeSpec parent = parents.get(index);
             for (int child = 0; child < splitters.get(index).getChildCount(); child++) {
                 children.add(parent.createChild(child, rowCount, parent.minId(), parent.maxId()));
@@ -125,36 +126,36 @@ public final class Level {
         return children;
     }
 
-    public int getFirstChildLabel() {
-        return firstChildLabels[0];
+    public int getFirstChildNodeId() {
+        return firstChildNodeIds[0];
     }
 
     int getChildCount() {
-        return firstChildLabels[parentLabels.length] - firstChildLabels[0];
+        return firstChildNodeIds[parentNodeIds.length] - firstChildNodeIds[0];
     }
 
-    /** Encodes uint8 version, int32 first child label and int32 parent count, then each int32 label and its splitter. */
+    /** Encodes uint8 version, int32 first child tree node id and int32 parent count, then each int32 tree node id and its splitter. */
     public byte[] toBytes() {
         int splittersSize =
                 splitters.stream().mapToInt(Splitter::getSerializedSize).sum();
-        int size = (2 + parentLabels.length) * Integer.BYTES + splittersSize;
+        int size = (2 + parentNodeIds.length) * Integer.BYTES + splittersSize;
         return Buffers.encodeVersioned(VERSION_INITIAL, size, buffer -> {
-            buffer.putInt(firstChildLabels[0]).putInt(parentLabels.length);
-            for (int parent = 0; parent < parentLabels.length; parent++) {
-                splitters.get(parent).writeTo(buffer.putInt(parentLabels[parent]));
+            buffer.putInt(firstChildNodeIds[0]).putInt(parentNodeIds.length);
+            for (int parent = 0; parent < parentNodeIds.length; parent++) {
+                splitters.get(parent).writeTo(buffer.putInt(parentNodeIds[parent]));
             }
         });
     }
 
     public static Level fromBytes(byte[] bytes) {
         ByteBuffer buffer = Buffers.wrapVersioned(bytes, "tree level", VERSION_INITIAL);
-        int firstChildLabel = buffer.getInt();
-        int[] parentLabels = new int[buffer.getInt()];
+        int firstChildNodeId = buffer.getInt();
+        int[] parentNodeIds = new int[buffer.getInt()];
         List<Splitter> splitters = new ArrayList<>();
-        for (int parent = 0; parent < parentLabels.length; parent++) {
-            parentLabels[parent] = buffer.getInt();
+        for (int parent = 0; parent < parentNodeIds.length; parent++) {
+            parentNodeIds[parent] = buffer.getInt();
             splitters.add(Splitter.readFrom(buffer));
         }
-        return new Level(parentLabels, splitters, firstChildLabel);
+        return new Level(parentNodeIds, splitters, firstChildNodeId);
     }
 }

@@ -15,7 +15,7 @@ public final class PartitionedBlock {
     private final RowBlock rows;
     private final int[] rowOrder;
 
-    /** The range of {@link #rowOrder} that each label's rows take, in id order. */
+    /** The range of {@link #rowOrder} that each tree node id's rows take, in id order. */
     private int[] starts = {0};
 
     private int[] ends;
@@ -37,48 +37,52 @@ public final class PartitionedBlock {
 
     private void applyLevel(Level level) {
         RowPartitioner partitioner = new RowPartitioner(rows, rowOrder);
-        int childLabel = level.getFirstChildLabel();
-        starts = Arrays.copyOf(starts, childLabel + level.getChildCount());
+        int childNodeId = level.getFirstChildNodeId();
+        starts = Arrays.copyOf(starts, childNodeId + level.getChildCount());
         ends = Arrays.copyOf(ends, starts.length);
-        for (int parent = 0; parent < level.getParentLabels().length; parent++) {
-            int label = level.getParentLabels()[parent];
+        for (int parent = 0; parent < level.getParentNodeIds().length; parent++) {
+            int treeNodeId = level.getParentNodeIds()[parent];
             int[] childStarts =
-                    partitioner.partition(level.getSplitters().get(parent), starts[label], ends[label], null);
+                    partitioner.partition(level.getSplitters().get(parent), starts[treeNodeId], ends[treeNodeId], null);
             int childCount = childStarts.length - 1;
-            System.arraycopy(childStarts, 0, starts, childLabel, childCount);
-            System.arraycopy(childStarts, 1, ends, childLabel, childCount);
-            childLabel += childCount;
+            System.arraycopy(childStarts, 0, starts, childNodeId, childCount);
+            System.arraycopy(childStarts, 1, ends, childNodeId, childCount);
+            childNodeId += childCount;
         }
     }
 
     /** Counts the rows of the children of {@code level}, which must be the last applied level. */
-    public Census takeCensus(Level level) {
-        Census census = Census.createEmpty(level);
+    public ChildStatistics countChildren(Level level) {
+        ChildStatistics statistics = ChildStatistics.createEmpty(level);
         long[] ids = rows.getIds();
         for (int child = 0; child < level.getChildCount(); child++) {
-            int label = level.getFirstChildLabel() + child;
-            if (countRows(label) > 0) {
-                census.addRows(child, countRows(label), ids[rowOrder[starts[label]]], ids[rowOrder[ends[label] - 1]]);
+            int treeNodeId = level.getFirstChildNodeId() + child;
+            if (countRows(treeNodeId) > 0) {
+                statistics.addRows(
+                        child,
+                        countRows(treeNodeId),
+                        ids[rowOrder[starts[treeNodeId]]],
+                        ids[rowOrder[ends[treeNodeId] - 1]]);
             }
         }
-        return census;
+        return statistics;
     }
 
-    public int countRows(int label) {
-        return ends[label] - starts[label];
+    public int countRows(int treeNodeId) {
+        return ends[treeNodeId] - starts[treeNodeId];
     }
 
-    /** Appends the rows of the unsplit node {@code label} to {@code destination} in id order. */
-    public void appendRows(int label, RowBlock destination) {
-        Kernels.gatherRows(rows, rowOrder, starts[label], ends[label], destination);
+    /** Appends the rows of the unsplit node {@code treeNodeId} to {@code destination} in id order. */
+    public void appendRows(int treeNodeId, RowBlock destination) {
+        Kernels.gatherRows(rows, rowOrder, starts[treeNodeId], ends[treeNodeId], destination);
     }
 
-    /** Appends those rows of the unsplit node {@code label} that {@code selector} contains. */
-    public void appendSample(int label, SampleSelector selector, RowBlock destination) {
+    /** Appends those rows of the unsplit node {@code treeNodeId} that {@code selector} contains. */
+    public void appendSample(int treeNodeId, SampleSelector selector, RowBlock destination) {
         long[] ids = rows.getIds();
-        int[] sampledRows = new int[countRows(label)];
+        int[] sampledRows = new int[countRows(treeNodeId)];
         int sampledCount = 0;
-        for (int position = starts[label]; position < ends[label]; position++) {
+        for (int position = starts[treeNodeId]; position < ends[treeNodeId]; position++) {
             sampledRows[sampledCount] = rowOrder[position];
             sampledCount += selector.contains(ids[rowOrder[position]]) ? 1 : 0;
         }

@@ -123,10 +123,12 @@ class RouterSoundnessTest {
 
     private static int findShard(Manifest manifest, RowBlock rows, int row) {
         UpperTree tree = manifest.getUpperTree();
-        int label = UpperTree.ROOT_LABEL;
-        for (Splitter splitter = tree.getSplitter(label); splitter != null; splitter = tree.getSplitter(label)) {
-            label = tree.getChildLabels(label)[splitter.assignRows(rows, row, 1)[0]];
+        int treeNodeId = UpperTree.ROOT_NODE_ID;
+        for (Splitter splitter = tree.getSplitter(treeNodeId);
+                splitter != null;
+                splitter = tree.getSplitter(treeNodeId)) {
+            treeNodeId = tree.getChildNodeIds(treeNodeId)[splitter.assignRows(rows, row, 1)[0]];
         }
-        return manifest.getPlan().getShard(label);
+        return manifest.getPlan().getShard(treeNodeId);
     }
 }

@@ -41,14 +41,15 @@ class ManifestTest {
         ShardPlan plan = ShardPlan.pack(tree, 500);
         assertThat(plan.getShardCount()).isEqualTo(10);
         assertThat(IntStream.range(0, 10)
-                        .flatMap(shard -> Arrays.stream(plan.getLabels(shard)))
+                        .flatMap(shard -> Arrays.stream(plan.getTreeNodeIds(shard)))
                         .toArray())
-                .isEqualTo(tree.getSubtreeLabels());
+                .isEqualTo(tree.getSubtreeNodeIds());
         for (int shard = 0; shard < 10; shard++) {
             assertThat(plan.getRowCount(shard)).isBetween(400L, 600L);
-            assertThat(Arrays.stream(plan.getLabels(shard)).map(plan::getShard)).containsOnly(shard);
+            assertThat(Arrays.stream(plan.getTreeNodeIds(shard)).map(plan::getShard))
+                    .containsOnly(shard);
         }
-        assertThat(plan.getShard(UpperTree.ROOT_LABEL)).isEqualTo(ShardPlan.NO_SHARD);
+        assertThat(plan.getShard(UpperTree.ROOT_NODE_ID)).isEqualTo(ShardPlan.NO_SHARD);
     }
 
     @Test

@@ -31,23 +31,25 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
         long firstId = rowCount == 0 ? 0 : rows.getIds()[0];
         UpperTree tree = UpperTree.createRoot(
                 parameters, rows.getDimension(), rowCount, firstId, firstId + rowCount - 1, subtreeRowLimit);
-        int[] labels = new int[rowCount];
-        while (tree.getOpenLabels().length > 0) {
+        int[] treeNodeIds = new int[rowCount];
+        while (tree.getOpenNodeIds().length > 0) {
             List<Splitter> splitters = new ArrayList<>();
-            for (int label : tree.getOpenLabels()) {
-                splitters.add(GngState.train(parameters, tree.getSpec(label), selectRows(rows, labels, label)));
+            for (int treeNodeId : tree.getOpenNodeIds()) {
+                splitters.add(GngState.train(
+                        parameters, tree.getSpec(treeNodeId), selectRows(rows, treeNodeIds, treeNodeId)));
             }
             Level level = tree.createLevel(splitters);
-            level.advanceLabels(rows, labels);
-            tree = tree.grow(level, level.takeCensus(firstId, labels));
+            level.assignRows(rows, treeNodeIds);
+            tree = tree.grow(level, level.countChildren(firstId, treeNodeIds));
         }
         ShardPlan plan = ShardPlan.pack(tree, subtreeRowLimit);
         List<List<Subtree>> subtrees = new ArrayList<>();
         for (int shard = 0; shard < plan.getShardCount(); shard++) {
             subtrees.add(new ArrayList<>());
-            for (int label : plan.getLabels(shard)) {
+            for (int treeNodeId : plan.getTreeNodeIds(shard)) {
                 subtrees.getLast()
-                        .add(SubtreeBuilder.build(parameters, tree.getSpec(label), selectRows(rows, labels, label)));
+                        .add(SubtreeBuilder.build(
+                                parameters, tree.getSpec(treeNodeId), selectRows(rows, treeNodeIds, treeNodeId)));
             }
         }
         return writeShards(tree, subtreeRowLimit, subtrees);
@@ -94,10 +96,10 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
         return problems;
     }
 
-    private static RowBlock selectRows(RowBlock rows, int[] labels, int label) {
+    private static RowBlock selectRows(RowBlock rows, int[] treeNodeIds, int treeNodeId) {
         RowBlock selected = new RowBlock(rows.getDimension(), 0);
-        IntStream.range(0, labels.length)
-                .filter(row -> labels[row] == label)
+        IntStream.range(0, treeNodeIds.length)
+                .filter(row -> treeNodeIds[row] == treeNodeId)
                 .forEach(row -> selected.addRow(rows, row));
         return selected;
     }

@@ -58,21 +58,22 @@ public final class TreeFixtures {
                 firstId,
                 firstId + rows.getRowCount() - 1,
                 subtreeRowLimit);
-        while (tree.getOpenLabels().length > 0) {
+        while (tree.getOpenNodeIds().length > 0) {
             List<Splitter> splitters = new ArrayList<>();
-            for (int label : tree.getOpenLabels()) {
-                splitters.add(trainNode(tree, label, partitions));
+            for (int treeNodeId : tree.getOpenNodeIds()) {
+                splitters.add(trainNode(tree, treeNodeId, partitions));
             }
             Level level = Level.fromBytes(tree.createLevel(splitters).toBytes());
-            Census census = Census.createEmpty(level);
+            ChildStatistics statistics = ChildStatistics.createEmpty(level);
             for (Partition partition : partitions) {
-                level.advanceLabels(partition.rows(), partition.labels());
-                census = census.merge(Census.fromBytes(level.takeCensus(partition.firstId(), partition.labels())
-                        .toBytes()));
+                level.assignRows(partition.rows(), partition.treeNodeIds());
+                statistics = statistics.merge(
+                        ChildStatistics.fromBytes(level.countChildren(partition.firstId(), partition.treeNodeIds())
+                                .toBytes()));
             }
-            tree = UpperTree.fromBytes(tree.grow(level, census).toBytes());
+            tree = UpperTree.fromBytes(tree.grow(level, statistics).toBytes());
         }
-        return HexFormat.of().formatHex(hashNode(tree, UpperTree.ROOT_LABEL, partitions));
+        return HexFormat.of().formatHex(hashNode(tree, UpperTree.ROOT_NODE_ID, partitions));
     }
 
     private static List<Partition> splitRows(RowBlock rows, int partitionCount, Random random) {
@@ -93,11 +94,11 @@ public final class TreeFixtures {
         return partitions;
     }
 
-    private static Splitter trainNode(UpperTree tree, int label, List<Partition> partitions) {
+    private static Splitter trainNode(UpperTree tree, int treeNodeId, List<Partition> partitions) {
         List<RowBlock> parts = partitions.stream()
-                .map(partition -> partition.selectRows(label))
+                .map(partition -> partition.selectRows(treeNodeId))
                 .toList();
-        GngState state = GngState.start(tree.getParameters(), tree.getSpec(label), tree.getDimension());
+        GngState state = GngState.start(tree.getParameters(), tree.getSpec(treeNodeId), tree.getDimension());
         while (!state.isFinished()) {
             RoundStatistics merged = parts.stream()
                     .map(state::accumulate)
@@ -109,28 +110,28 @@ public final class TreeFixtures {
         return state.toSplitter();
     }
 
-    private static byte[] hashNode(UpperTree tree, int label, List<Partition> partitions) {
-        Splitter splitter = tree.getSplitter(label);
+    private static byte[] hashNode(UpperTree tree, int treeNodeId, List<Partition> partitions) {
+        Splitter splitter = tree.getSplitter(treeNodeId);
         if (splitter != null) {
-            int[] childLabels = tree.getChildLabels(label);
+            int[] childNodeIds = tree.getChildNodeIds(treeNodeId);
             return TreeHash.hashInnerNode(
                     splitter,
-                    child -> tree.getSpec(childLabels[child]).rowCount() == 0
+                    child -> tree.getSpec(childNodeIds[child]).rowCount() == 0
                             ? null
-                            : hashNode(tree, childLabels[child], partitions));
+                            : hashNode(tree, childNodeIds[child], partitions));
         }
         RowBlock rows = new RowBlock(tree.getDimension(), 0);
-        partitions.forEach(partition -> rows.addRows(partition.selectRows(label)));
-        return SubtreeBuilder.build(tree.getParameters(), tree.getSpec(label), rows)
+        partitions.forEach(partition -> rows.addRows(partition.selectRows(treeNodeId)));
+        return SubtreeBuilder.build(tree.getParameters(), tree.getSpec(treeNodeId), rows)
                 .root()
                 .hash();
     }
 
-    private record Partition(long firstId, RowBlock rows, int[] labels) {
-        RowBlock selectRows(int label) {
+    private record Partition(long firstId, RowBlock rows, int[] treeNodeIds) {
+        RowBlock selectRows(int treeNodeId) {
             RowBlock selected = new RowBlock(rows.getDimension(), 0);
-            IntStream.range(0, labels.length)
-                    .filter(row -> labels[row] == label)
+            IntStream.range(0, treeNodeIds.length)
+                    .filter(row -> treeNodeIds[row] == treeNodeId)
                     .forEach(row -> selected.addRow(rows, row));
             return selected;
         }

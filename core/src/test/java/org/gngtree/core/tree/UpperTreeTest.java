@@ -19,26 +19,26 @@ class UpperTreeTest {
 
     @Test
     void childrenAboveTheLimitStayOpenAndSubtreesAreInDepthFirstOrder() {
-        int[] labels = new int[5];
-        level.advanceLabels(rows, labels);
-        assertThat(labels).containsExactly(1, 3, 1, 1, 3);
-        UpperTree tree = root.grow(level, level.takeCensus(10, labels));
-        assertThat(tree.getOpenLabels()).containsExactly(1);
+        int[] treeNodeIds = new int[5];
+        level.assignRows(rows, treeNodeIds);
+        assertThat(treeNodeIds).containsExactly(1, 3, 1, 1, 3);
+        UpperTree tree = root.grow(level, level.countChildren(10, treeNodeIds));
+        assertThat(tree.getOpenNodeIds()).containsExactly(1);
         assertThat(tree.getSpec(3)).isEqualTo(root.getSpec(0).createChild(2, 2, 11, 14));
 
         Level second = tree.createLevel(List.of(Splitter.ofIdRanges(10, 13, 2)));
-        assertThat(IntStream.range(0, 6).filter(second::splitsLabel)).containsExactly(1);
-        second.advanceLabels(rows, labels);
-        assertThat(labels).containsExactly(4, 3, 5, 5, 3);
-        tree = tree.grow(second, second.takeCensus(10, labels));
-        assertThat(tree.getOpenLabels()).isEmpty();
-        assertThat(tree.getSubtreeLabels()).containsExactly(4, 5, 3);
-        assertThat(tree.getParentLabel(5)).isEqualTo(1);
+        assertThat(IntStream.range(0, 6).filter(second::splitsNode)).containsExactly(1);
+        second.assignRows(rows, treeNodeIds);
+        assertThat(treeNodeIds).containsExactly(4, 3, 5, 5, 3);
+        tree = tree.grow(second, second.countChildren(10, treeNodeIds));
+        assertThat(tree.getOpenNodeIds()).isEmpty();
+        assertThat(tree.getSubtreeNodeIds()).containsExactly(4, 5, 3);
+        assertThat(tree.getParentNodeId(5)).isEqualTo(1);
     }
 
     @Test
-    void censusThatMissesOrRepeatsAPartitionIsRefused() {
-        Census partial = level.takeCensus(10, new int[] {1, 3, 1});
+    void statisticsThatMissOrRepeatAPartitionAreRefused() {
+        ChildStatistics partial = level.countChildren(10, new int[] {1, 3, 1});
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> root.grow(level, partial))
                 .withMessageContaining("3 rows");
@@ -51,7 +51,7 @@ class UpperTreeTest {
     void treeWithoutRowsHasNoSubtrees() {
         UpperTree empty = UpperTree.fromBytes(
                 UpperTree.createRoot(PARAMETERS, 1, 0, 0, -1, 2).toBytes());
-        assertThat(empty.getOpenLabels()).isEmpty();
-        assertThat(empty.getSubtreeLabels()).isEmpty();
+        assertThat(empty.getOpenNodeIds()).isEmpty();
+        assertThat(empty.getSubtreeNodeIds()).isEmpty();
     }
 }

@@ -5,29 +5,29 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.core.gng.NodeSpec;
 
 /** The row count and id range of each child of one {@link Level}, over some of the rows. Immutable outside this package. */
-public final class Census {
+public final class ChildStatistics {
     private static final int VERSION_INITIAL = 1;
 
-    private final int firstLabel;
+    private final int firstNodeId;
     private final long[] rowCounts;
     private final long[] minIds;
     private final long[] maxIds;
 
-    private Census(int firstLabel, int childCount) {
-        this.firstLabel = firstLabel;
+    private ChildStatistics(int firstNodeId, int childCount) {
+        this.firstNodeId = firstNodeId;
         this.rowCounts = new long[childCount];
         this.minIds = new long[childCount];
         this.maxIds = new long[childCount];
     }
 
-    public static Census createEmpty(Level level) {
-        return new Census(level.getFirstChildLabel(), level.getChildCount());
+    public static ChildStatistics createEmpty(Level level) {
+        return new ChildStatistics(level.getFirstChildNodeId(), level.getChildCount());
     }
 
-    /** Returns the census of the union of two disjoint sets of rows. */
-    public Census merge(Census other) {
-        other.checkLabels(firstLabel, rowCounts.length);
-        Census merged = new Census(firstLabel, rowCounts.length);
+    /** Returns the child statistics of the union of two disjoint sets of rows. */
+    public ChildStatistics merge(ChildStatistics other) {
+        other.checkNodeIds(firstNodeId, rowCounts.length);
+        ChildStatistics merged = new ChildStatistics(firstNodeId, rowCounts.length);
         for (int child = 0; child < rowCounts.length; child++) {
             merged.addRows(child, rowCounts[child], minIds[child], maxIds[child]);
             merged.addRows(child, other.rowCounts[child], other.minIds[child], other.maxIds[child]);
@@ -35,14 +35,14 @@ public final class Census {
         return merged;
     }
 
-    void checkLabels(int expectedFirstLabel, int expectedChildCount) {
-        if (firstLabel != expectedFirstLabel || rowCounts.length != expectedChildCount) {
-            throw new IllegalArgumentException("census covers " + rowCounts.length + " labels from " + firstLabel
-                    + ", expected " + expectedChildCount + " labels from " + expectedFirstLabel);
+    void checkNodeIds(int expectedFirstNodeId, int expectedChildCount) {
+        if (firstNodeId != expectedFirstNodeId || rowCounts.length != expectedChildCount) {
+            throw new IllegalArgumentException("the child statistics cover " + rowCounts.length + " tree node ids from "
+                    + firstNodeId + ", expected " + expectedChildCount + " tree node ids from " + expectedFirstNodeId);
         }
     }
 
-    /** Counts rows for the label {@code firstLabel + child}. */
+    /** Counts rows for the tree node id {@code firstNodeId + child}. */
     void addRows(int child, long rowCount, long minId, long maxId) {
         if (rowCount > 0) {
             minIds[child] = rowCounts[child] == 0 ? minId : Math.min(minIds[child], minId);
@@ -51,14 +51,14 @@ public final class Census {
         }
     }
 
-    /** Returns the spec of the child with {@code label}, which the splitter of {@code parent} numbers {@code childIndex}. */
-    NodeSpec createChildSpec(NodeSpec parent, int childIndex, int label) {
-        int child = label - firstLabel;
+    /** Returns the spec of the child with {@code treeNodeId}, which the splitter of {@code parent} numbers {@code childIndex}. */
+    NodeSpec createChildSpec(NodeSpec parent, int childIndex, int treeNodeId) {
+        int child = treeNodeId - firstNodeId;
         return parent.createChild(childIndex, rowCounts[child], minIds[child], maxIds[child]);
     }
 
     /**
-     * Encodes uint8 version, int32 first label and int32 child count, then for each non-empty child four LEB128 integers:
+     * Encodes uint8 version, int32 first tree node id and int32 child count, then for each non-empty child four LEB128 integers:
      * the distance from the previous such child, the row count, the minimum id, and the maximum minus the minimum id.
      */
     public byte[] toBytes() {
@@ -76,19 +76,19 @@ public final class Census {
         return Buffers.encodeVersioned(
                 VERSION_INITIAL,
                 2 * Integer.BYTES + entries.position(),
-                buffer -> buffer.putInt(firstLabel).putInt(rowCounts.length).put(entries.flip()));
+                buffer -> buffer.putInt(firstNodeId).putInt(rowCounts.length).put(entries.flip()));
     }
 
-    public static Census fromBytes(byte[] bytes) {
-        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "census", VERSION_INITIAL);
-        Census census = new Census(buffer.getInt(), buffer.getInt());
+    public static ChildStatistics fromBytes(byte[] bytes) {
+        ByteBuffer buffer = Buffers.wrapVersioned(bytes, "child statistics", VERSION_INITIAL);
+        ChildStatistics statistics = new ChildStatistics(buffer.getInt(), buffer.getInt());
         int child = 0;
         while (buffer.hasRemaining()) {
             child += (int) Buffers.getVarint(buffer);
             long rowCount = Buffers.getVarint(buffer);
             long minId = Buffers.getVarint(buffer);
-            census.addRows(child, rowCount, minId, minId + Buffers.getVarint(buffer));
+            statistics.addRows(child, rowCount, minId, minId + Buffers.getVarint(buffer));
         }
-        return census;
+        return statistics;
     }
 }
