@@ -56,6 +56,9 @@ final class ProbeDispatcher {
             runStep(stepName, scatter, targets, sink);
             return;
         }
+        // This node is the last relay of every group, and must find the shards even if the version is retired
+        // meanwhile.
+        routes.getRecentCatalogs().recordCatalog(build, catalog);
         RelayGroups groups = routes.getRelayGroups(catalog);
         Map<Integer, List<Target>> targetsByGroup = new TreeMap<>();
         for (Target target : targets) {

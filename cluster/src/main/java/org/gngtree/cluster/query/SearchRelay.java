@@ -3,6 +3,7 @@ package org.gngtree.cluster.query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
@@ -61,14 +62,22 @@ final class SearchRelay {
 
     /** The sender can learn of a new version a moment before this node does, or of its removal a moment later. */
     private Catalog findCatalog(BuildKey build) {
-        return node.catalogClient().lookUp(catalog -> {
-            if (!catalog.blobs().containsKey(build.getManifestName())) {
-                throw new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "the version of build " + build.id() + " is not retained on " + node.getName());
-            }
-            return catalog;
-        });
+        RecentCatalogs recentCatalogs = routes.getRecentCatalogs();
+        Catalog catalog = Optional.of(node.getCatalog())
+                .filter(current -> retainsVersion(current, build))
+                .or(() -> recentCatalogs.findCatalog(build))
+                .orElseGet(() -> node.catalogClient().readLatest());
+        if (!retainsVersion(catalog, build)) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the version of build " + build.id() + " is not retained on " + node.getName());
+        }
+        recentCatalogs.recordCatalog(build, catalog);
+        return catalog;
+    }
+
+    private static boolean retainsVersion(Catalog catalog, BuildKey build) {
+        return catalog.blobs().containsKey(build.getManifestName());
     }
 
     /** A probe counts as cancelled if any worker cancelled it, or if a range query has too many hits for one reply. */

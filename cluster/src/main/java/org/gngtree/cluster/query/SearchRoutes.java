@@ -16,12 +16,18 @@ final class SearchRoutes {
     private final NodeContext node;
     private final WorkerLatencies workerLatencies;
     private final WorkerLatencies relayLatencies;
+    private final RecentCatalogs recentCatalogs;
     private volatile @Nullable CachedGroups cachedGroups;
 
     SearchRoutes(NodeContext node) {
         this.node = node;
         workerLatencies = new WorkerLatencies(node.scheduler(), WorkerLatencies.BASE_HEDGE);
         relayLatencies = new WorkerLatencies(node.scheduler(), WorkerLatencies.RELAY_HEDGE);
+        recentCatalogs = new RecentCatalogs(node.scheduler());
+    }
+
+    RecentCatalogs getRecentCatalogs() {
+        return recentCatalogs;
     }
 
     WorkerLatencies getWorkerLatencies() {
