@@ -8,6 +8,10 @@
   </parent>
   <artifactId>gngtree-formats</artifactId>
 
+  <properties>
+    <brotli4j.version>1.23.0</brotli4j.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.gngtree</groupId>
@@ -43,6 +47,38 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
       <version>1.6.0-1</version>
+    </dependency>
+    <!-- Brotli4j would otherwise bring only the native library of the machine that builds the archive. -->
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>${brotli4j.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-x86_64</artifactId>
+      <version>${brotli4j.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-aarch64</artifactId>
+      <version>${brotli4j.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-osx-aarch64</artifactId>
+      <version>${brotli4j.version}</version>
+    </dependency>
+    <!-- The JDK's ZipFile cannot read an .npz file through a channel, as from S3. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.20.0</version>
     </dependency>
     <!-- Only the SDK's request signer: it has no credential chain and no metadata client. -->
     <dependency>

@@ -1,10 +1,16 @@
-"""Writes the Parquet and HDF5 samples with pyarrow and h5py, the libraries that users write such files with.
+"""Writes the samples with NumPy, pandas, pyarrow and h5py, the libraries that users write such files with.
 
 Run it in this directory. The rows must equal those of SampleRows.java.
 """
 
+import struct
+import uuid
+from pathlib import Path
+
+import fastparquet
 import h5py
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -69,3 +75,65 @@ table = pa.table({"vector": create_lists(rows.tolist()), "name": labels})
 with pq.ParquetWriter("samples/empty-groups.parquet", table.schema) as writer:
     for group in table[:0], table[:100], table[:0], table[100:], table[:0]:
         writer.write_table(group)
+
+write_parquet("brotli", {"vector": create_lists(rows.tolist())}, compression="brotli")
+write_parquet("lz4", {"vector": create_lists(rows.tolist())}, compression="lz4")
+uuids = pa.array([uuid.UUID(int=(0xFEDC << 112) + index).bytes for index in range(ROW_COUNT)], pa.uuid())
+write_parquet("uuid", {"name": uuids, "vector": create_lists(rows.tolist())})
+np.save("samples/int32.npy", rows.astype("i4"))
+np.save("samples/int64.npy", rows.astype(">i8"))
+np.save("samples/stacked.npy", rows.astype("u2")[:, np.newaxis, :])
+np.save("samples/vector.npy", rows[1].astype("f4"))
+np.savez("samples/stored.npz", rows.astype("i2"), ids=np.arange(ROW_COUNT) - 1, name=encoded_labels)
+np.savez_compressed("samples/compressed.npz", name=labels, vectors=rows.astype("f8"))
+np.savez_compressed("samples/column-major.npz", np.asfortranarray(rows, "u4"))
+np.savez_compressed("samples/two-matrices.npz", train=rows, test=rows[1:2])
+pd.DataFrame(rows).to_csv("samples/pandas.csv.gz", compression={"method": "gzip", "mtime": 0})
+pd.DataFrame({"name": labels, "vector": list(rows)}).to_json(
+    "samples/pandas.jsonl.gz", orient="records", lines=True, compression={"method": "gzip", "mtime": 0}
+)
+
+
+def write_repeated_field(path):
+    """Writes `repeated float vector`, as parquet-protobuf does. A required list has the same pages."""
+    schema = pa.schema([pa.field("vector", pa.list_(pa.field("element", pa.float32(), False)), False)])
+    pq.write_table(pa.table({"vector": rows.tolist()}, schema), path, row_group_size=110, store_schema=False)
+    metadata = fastparquet.ParquetFile(path).fmd
+    root, _, repeated_group, element = metadata.schema
+    element.name, element.repetition_type = "vector", repeated_group.repetition_type
+    metadata.schema = [root, element]
+    for row_group in metadata.row_groups:
+        row_group.columns[0].meta_data[3] = ["vector"]  # Thrift field 3 is path_in_schema.
+    contents = path.read_bytes()
+    (old_footer_size,) = struct.unpack("<I", contents[-8:-4])
+    footer = bytes(metadata.to_bytes())
+    path.write_bytes(contents[: -8 - old_footer_size] + footer + struct.pack("<I", len(footer)) + b"PAR1")
+
+
+write_repeated_field(Path("samples/repeated.parquet"))
+
+# Three rows of dimension 24, whose values count from -9 in steps of 0.25.
+wide_rows = (np.arange(72, dtype="f4") / 4 - 9).reshape(3, 24)
+pd.DataFrame({"vector": wide_rows.tolist()}).to_csv("samples/wide-lists.csv")
+pd.DataFrame({"text": "a b", "vector": wide_rows.tolist()}).to_csv("samples/wide-lists.tsv", sep="\t", index=False)
+pd.DataFrame({"text": "a b", "vector": list(wide_rows)}).to_csv("samples/wide-arrays.csv", index=False)
+pd.DataFrame({"vector": [list(row) for row in wide_rows]}).to_csv("samples/wide-scalars.csv")
+np.savetxt("samples/wide-savetxt.txt", wide_rows, header="model v2 dimension 24", footer="3 rows")
+np.savetxt("samples/wide-savetxt.csv", wide_rows, "%g", ",", header="model v2 dimension 24\nlayers 3,4\nrun 1\nseed 2")
+
+timestamps = np.column_stack([rows[:64, 0], 1_700_000_000 + np.arange(64)])
+np.save("samples/timestamps-float64.npy", timestamps.astype("f8"))
+np.save("samples/timestamps-int32.npy", np.asfortranarray(timestamps, "i4"))
+np.savez_compressed("samples/timestamps.npz", timestamps.astype("u8"))
+write_parquet("timestamps-float64", {"vector": timestamps.astype("f8").tolist()})
+write_parquet("timestamps-int64", {"x": timestamps[:, 0], "y": timestamps[:, 1]})
+write_hdf5("timestamps-contiguous", timestamps.astype("f8"), [])
+write_hdf5("timestamps-chunked", timestamps, [], chunks=(10, 1))
+
+write_hdf5("angular", np.array([[30, 40, 0, 0], [0, 0, 0, 0.5]], "f4"), [])
+with h5py.File("samples/angular.hdf5", "a") as angular_file:
+    angular_file.attrs["distance"] = "angular"
+
+keyed = pd.DataFrame({"x": rows[:20, 0] / 4, "y": rows[:20, 1] / 4, "pk": rows[:20, 2]})
+keyed.to_parquet("samples/key-column.parquet")
+keyed.assign(pk=keyed.pk % 3).set_index("pk").to_parquet("samples/named-index.parquet")

@@ -58,7 +58,7 @@ final class ImportCommand implements Callable<Integer> {
             Runtime.getRuntime().addShutdownHook(notice);
             FileImport.Result result;
             try {
-                result = fileImport.importFiles(input.listFiles(locations));
+                result = fileImport.importFiles(input.listFiles(locations, console));
                 console.printResult(result.status());
             } finally {
                 Runtime.getRuntime().removeShutdownHook(notice);

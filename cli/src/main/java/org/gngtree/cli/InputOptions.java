@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.cli.console.Console;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
@@ -15,8 +16,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say where vector files are stored and which of their columns to read. */
 final class InputOptions {
-    static final String FILES_DESCRIPTION = "Vector files (.fbin, .fvecs, .bvecs, .npy, .hdf5, .parquet, .csv, .tsv,"
-            + " .jsonl), directories, globs or s3:// URLs. Ids continue in this order.";
+    static final String FILES_DESCRIPTION = "Vector files (.fbin, .fvecs, .bvecs, .u8bin, .i8bin, .npy, .npz, .hdf5,"
+            + " .parquet, or .csv, .tsv and .jsonl with or without .gz), directories, globs or s3:// URLs. Ids continue in this order.";
 
     private static final String ACCESS_KEY_VARIABLE = "GNGTREE_S3_ACCESS_KEY_ID";
     private static final String SECRET_KEY_VARIABLE = "GNGTREE_S3_SECRET_ACCESS_KEY";
@@ -60,6 +61,32 @@ final class InputOptions {
     Boolean hasDecimalComma;
 
     @Option(
+            names = "--quotes",
+            arity = "1",
+            paramLabel = "true|false",
+            description =
+                    "Whether \" encloses fields in CSV files. Default: it does, but a field that encloses rows is refused.")
+    @Nullable
+    Boolean hasQuotes;
+
+    @Option(
+            names = "--normalize",
+            description =
+                    "Scale each row to length 1, so that neighbours are ordered by angle. --normalize=false keeps the rows of an HDF5 file that is marked as angular.")
+    @Nullable
+    Boolean normalizes;
+
+    @Option(
+            names = "--allow-rounding",
+            description = "Accept an axis whose distinct values become equal in float32, as timestamps do.")
+    boolean allowsRounding;
+
+    @Option(
+            names = "--allow-integer-columns",
+            description = "Accept as coordinates the columns whose integers resemble identifiers.")
+    boolean allowsIntegerColumns;
+
+    @Option(
             names = "--s3-endpoint",
             paramLabel = "URL",
             description = "The server of s3:// locations. The credentials come from " + ACCESS_KEY_VARIABLE + " and "
@@ -75,7 +102,17 @@ final class InputOptions {
     String s3Region;
 
     ReadOptions getReadOptions() {
-        return new ReadOptions(vectorColumns, ignoredColumns, labelColumn, hasHeader, hasDecimalComma);
+        return new ReadOptions(
+                vectorColumns,
+                ignoredColumns,
+                labelColumn,
+                hasHeader,
+                hasDecimalComma,
+                hasQuotes,
+                normalizes,
+                allowsRounding,
+                allowsIntegerColumns,
+                List.of());
     }
 
     @Nullable
@@ -92,11 +129,12 @@ final class InputOptions {
         return new S3Access(s3Endpoint, s3Region, accessKeyId, secretAccessKey);
     }
 
-    List<InputFile> listFiles(List<String> locations) throws IOException {
-        return new InputLocations(getS3Access(), VectorFormat::isVectorFile).expandLocations(locations);
+    List<InputFile> listFiles(List<String> locations, Console console) throws IOException {
+        return new InputLocations(getS3Access(), VectorFormat::isVectorFile, console::printMessage)
+                .expandLocations(locations);
     }
 
-    VectorFiles openFiles(List<String> locations) throws IOException {
-        return VectorFiles.open(listFiles(locations), getReadOptions());
+    VectorFiles openFiles(List<String> locations, Console console) throws IOException {
+        return VectorFiles.open(listFiles(locations, console), getReadOptions());
     }
 }

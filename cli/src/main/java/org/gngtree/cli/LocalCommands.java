@@ -2,17 +2,19 @@ package org.gngtree.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.gngtree.api.ApiJson;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ProgressRowSource;
 import org.gngtree.cli.query.LocalQueries;
 import org.gngtree.cli.query.QueryFile;
-import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.local.LocalBuildResult;
 import org.gngtree.core.local.LocalBuilder;
 import org.gngtree.core.local.LocalIndex;
+import org.gngtree.formats.VectorFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +28,9 @@ import picocli.CommandLine.Parameters;
 final class LocalCommands {
     private static final String THREADS_DESCRIPTION = "Default: one per processor.";
     private static final int MAX_THREAD_COUNT = 4096;
+
+    /** The names of the axes of an index, as a JSON array, if its input had any. */
+    private static final String COLUMN_NAMES_FILE = "column-names.json";
 
     private final Console console;
 
@@ -47,12 +52,16 @@ final class LocalCommands {
                     Integer threadCount)
             throws IOException {
         long startNanos = System.nanoTime();
+        VectorFiles rows = input.openFiles(files, console);
         LocalBuildResult result = LocalBuilder.build(
-                input.openFiles(files),
+                rows,
                 new TreeParameters(tree.seed, tree.leafSize),
                 outputDirectory,
                 resolveThreadCount(threadCount),
                 Runtime.getRuntime().maxMemory() / 2);
+        if (!rows.getColumnNames().isEmpty()) {
+            ApiJson.MAPPER.writeValue(outputDirectory.resolve(COLUMN_NAMES_FILE), rows.getColumnNames());
+        }
         console.printResult(new BuildResult(result, (System.nanoTime() - startNanos) / 1e9));
     }
 
@@ -63,7 +72,7 @@ final class LocalCommands {
             @Option(names = "--threads", paramLabel = "T", description = THREADS_DESCRIPTION) @Nullable
                     Integer threadCount)
             throws IOException {
-        List<QueryFile.Line> queries = queryFile.readQueries();
+        List<QueryFile.Line> queries = queryFile.readQueries(() -> readColumnNames(indexDirectory));
         try (LocalIndex index = LocalIndex.open(indexDirectory)) {
             LocalQueries.searchIndex(index, queries, resolveThreadCount(threadCount), console::printJsonLine);
         }
@@ -76,8 +85,16 @@ final class LocalCommands {
             @Mixin InputOptions input,
             @Mixin QueryFileOption queryFile)
             throws IOException {
-        RowSource rows = new ProgressRowSource(input.openFiles(files), console, "scan");
-        LocalQueries.scanRows(rows, queryFile.readQueries(), console::printJsonLine);
+        VectorFiles rows = input.openFiles(files, console);
+        LocalQueries.scanRows(
+                new ProgressRowSource(rows, console, "scan"),
+                queryFile.readQueries(rows::getColumnNames),
+                console::printJsonLine);
+    }
+
+    private static List<String> readColumnNames(Path indexDirectory) {
+        Path file = indexDirectory.resolve(COLUMN_NAMES_FILE);
+        return Files.exists(file) ? List.of(ApiJson.MAPPER.readValue(file, String[].class)) : List.of();
     }
 
     private static int resolveThreadCount(@Nullable Integer requestedCount) {

@@ -1,6 +1,7 @@
 package org.gngtree.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.gngtree.api.Answer;
@@ -61,7 +62,7 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--concurrency must be at least 1, got " + concurrency);
         }
         try (GngTreeClient client = connection.createClient()) {
-            queryFile.readQueries().stream()
+            queryFile.readQueries(List::of).stream()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
                             line -> line.applyAction(request -> sendQuery(client, applyVersionOptions(request)))))

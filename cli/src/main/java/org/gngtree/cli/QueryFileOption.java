@@ -5,9 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.gngtree.cli.query.QueryFile;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,14 +55,47 @@ final class QueryFileOption {
     @Nullable
     Boolean hasDecimalComma;
 
-    List<QueryFile.Line> readQueries() throws IOException {
+    @Option(
+            names = "--query-quotes",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "With --k: whether \" encloses fields in a CSV file.")
+    @Nullable
+    Boolean hasQuotes;
+
+    @Option(
+            names = "--query-normalize",
+            description =
+                    "With --k: scale each query to length 1. Its squared distance to a normalized row is then 2 - 2 cos.")
+    boolean normalizes;
+
+    /** {@code columnOrder} supplies the names of the searched axes, and is called only for a file with named columns. */
+    List<QueryFile.Line> readQueries(Supplier<List<String>> columnOrder) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
             List<String> columns = vectorColumns.isEmpty() && format.equals(Optional.of(VectorFormat.HDF5))
                     ? List.of("test")
                     : vectorColumns;
+            // The coordinates of every query are rounded, and an identifier column shows as a wrong dimension.
+            ReadOptions options = new ReadOptions(
+                    columns,
+                    List.of(),
+                    null,
+                    hasHeader,
+                    hasDecimalComma,
+                    hasQuotes,
+                    normalizes,
+                    /* allowsRounding= */ true,
+                    /* allowsIntegerColumns= */ true,
+                    List.of());
+            List<InputFile> inputs = List.of(LocalFile.describeFile(file));
+            boolean hasNamedColumns =
+                    !VectorFiles.open(inputs, options).getColumnNames().isEmpty();
             return QueryFile.readKnnQueries(
-                    file, new ReadOptions(columns, List.of(), null, hasHeader, hasDecimalComma), k);
+                    file, hasNamedColumns ? options.withColumnOrder(columnOrder.get()) : options, k);
+        }
+        if (normalizes) {
+            throw new IllegalArgumentException("--query-normalize requires --k and a vector file");
         }
         if (VectorFormat.isVectorFile(file.toString()) && !format.equals(Optional.of(VectorFormat.JSON_LINES))) {
             throw new IllegalArgumentException(file + " is a vector file, so --k must give the number of neighbours");

@@ -185,7 +185,7 @@ class ImportIT {
         FileImport.Settings settings =
                 new FileImport.Settings(dataset, command.input.getReadOptions(), null, false, false);
         try (GngTreeClient client = command.connection.createClient()) {
-            new FileImport(client, console, settings).importFiles(command.input.listFiles(command.locations));
+            new FileImport(client, console, settings).importFiles(command.input.listFiles(command.locations, console));
         }
     }
 

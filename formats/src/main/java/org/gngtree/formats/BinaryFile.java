@@ -5,16 +5,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SeekableByteChannel;
-import org.gngtree.formats.storage.InputFile;
 
 /** An open input file with positional reads that report a premature end as a truncated file. */
 final class BinaryFile implements Closeable {
     private final String location;
     private final SeekableByteChannel channel;
 
-    BinaryFile(InputFile input) throws IOException {
-        location = input.getLocation();
-        channel = input.openChannel();
+    BinaryFile(String location, SeekableByteChannel channel) {
+        this.location = location;
+        this.channel = channel;
     }
 
     String getLocation() {

@@ -6,14 +6,14 @@ import java.util.Locale;
 import java.util.Set;
 
 /** How the vector columns of a file relate to the names of the axes that earlier files have set. */
-enum ColumnOrder {
+public enum ColumnOrder {
     /** The names are equal, or have nothing in common, so that only the positions can relate the columns. */
     POSITIONAL,
     PERMUTED,
     /** Some names are common and others are not, or a repeated name makes the permutation ambiguous. */
     OVERLAPPING;
 
-    static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
+    public static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
         List<String> keys = createKeys(names);
         List<String> axisKeys = createKeys(axisNames);
         Set<String> keySet = Set.copyOf(keys);

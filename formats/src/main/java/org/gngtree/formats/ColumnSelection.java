@@ -12,15 +12,16 @@ import java.util.stream.IntStream;
  * The indexes of the columns that hold the vector and the label.
  *
  * @param labelIndex -1 if there is no label column
+ * @param isAllScalars whether the vector is all remaining columns, because no option or list column selects it
  */
-record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelIndex) {
+record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelIndex, boolean isAllScalars) {
     static final String ADVICE = "select columns with --vector-column, --label-column or --ignore-column";
 
     /** The columns that pandas and R write for their row index. */
-    private static final Pattern INDEX_NAME = Pattern.compile("|Unnamed: 0|__index_level_\\d+__");
+    private static final Pattern INDEX_NAME = Pattern.compile("|Unnamed: 0(\\.\\d+)*|__index_level_\\d+__");
 
-    private static final Pattern IDENTIFIER_NAME =
-            Pattern.compile("(?i)(.*[_ .-])?id|idx|index|key|name|label|class|target|row|no\\.?|nr\\.?|#");
+    private static final Pattern IDENTIFIER_NAME = Pattern.compile(
+            "(?i)(.*[_ .-])?id|(?-i:.*[a-z]I[dD])|idx|index|key|name|label|class|target|row|no\\.?|nr\\.?|#");
     private static final int MAX_LISTED_NAME_COUNT = 12;
 
     /**
@@ -46,7 +47,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         int[] indexes = options.columnOrder().stream()
                 .mapToInt(name -> selection.vectorIndexes[indexOfName(selection.vectorNames, name)])
                 .toArray();
-        return createSelection(names, indexes, selection.labelIndex);
+        return createSelection(names, indexes, selection.labelIndex, selection.isAllScalars);
     }
 
     static String formatNames(List<String> names) {
@@ -65,7 +66,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                 indexes[position] =
                         findColumn(location, names, options.vectorColumns().get(position));
             }
-            return createSelection(names, indexes, labelIndex);
+            return createSelection(names, indexes, labelIndex, /* isAllScalars= */ false);
         }
         BitSet remaining = new BitSet();
         for (int index = 0; index < names.size(); index++) {
@@ -84,7 +85,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                             + "' both hold lists; select one with --vector-column");
         }
         if (listIndexes.length == 1) {
-            return createSelection(names, listIndexes, labelIndex);
+            return createSelection(names, listIndexes, labelIndex, /* isAllScalars= */ false);
         }
         int[] indexes = remaining.stream().toArray();
         for (int index : indexes) {
@@ -95,12 +96,13 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                                 + ADVICE);
             }
         }
-        return createSelection(names, indexes, labelIndex);
+        return createSelection(names, indexes, labelIndex, /* isAllScalars= */ true);
     }
 
-    private static ColumnSelection createSelection(List<String> names, int[] indexes, int labelIndex) {
+    private static ColumnSelection createSelection(
+            List<String> names, int[] indexes, int labelIndex, boolean isAllScalars) {
         return new ColumnSelection(
-                indexes, Arrays.stream(indexes).mapToObj(names::get).toList(), labelIndex);
+                indexes, Arrays.stream(indexes).mapToObj(names::get).toList(), labelIndex, isAllScalars);
     }
 
     /** Returns the index of {@code name}, preferring the exact letter case, or -1. */

@@ -1,17 +1,11 @@
 package org.gngtree.formats;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.gngtree.formats.storage.InputFile;
 
 /**
  * How a delimited text file is written, as derived from its first records.
@@ -26,40 +20,50 @@ record CsvLayout(
         boolean hasHeader,
         List<String> columnNames,
         ColumnSelection columns) {
-    private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
-    private static final int SAMPLE_BYTES = 256 << 10;
-    private static final int SAMPLE_RECORD_COUNT = 100;
-    /** Makes the number of records with a value the first criterion for a separator. */
-    private static final int RECORD_SCORE = 1000;
+
     /** A number whose mark could also separate thousands. */
     private static final Pattern GROUPED_INTEGER = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
 
-    static CsvLayout detectLayout(InputFile input, ReadOptions options) throws IOException {
-        byte[] prefix;
-        try (InputStream stream = Channels.newInputStream(input.openChannel())) {
-            prefix = stream.readNBytes(SAMPLE_BYTES);
+    /** A number with a decimal comma, or an integer, after the comma has been taken for a separator. */
+    private static final Pattern SPLIT_NUMBER = Pattern.compile("[-+]?\\d+(,\\d+([eE][-+]?\\d+)?)?");
+
+    /** Integers are not written as {@code -0} or {@code 05}. */
+    private static final Pattern SPLIT_FRACTION = Pattern.compile("-0,.*|.*,0\\d.*");
+
+    /** Returns the layout, or nothing if the file is empty or has only a header. */
+    static Optional<CsvLayout> detectLayout(String location, CsvSample csvSample, ReadOptions options)
+            throws InvalidVectorFileException {
+        char separator = csvSample.separator();
+        List<List<String>> sample = csvSample.records();
+        int valuesIndex = csvSample.findFirstValues();
+        if (separator == ',' && options.hasDecimalComma() == null && valuesIndex < sample.size()) {
+            checkSingleColumn(location, sample, valuesIndex);
         }
-        String location = input.getLocation();
-        char separator = detectSeparator(prefix);
-        List<List<String>> sample = parseSample(prefix, separator);
-        int headerIndex = findHeader(location, sample, options);
-        int dataIndex = Math.max(headerIndex + 1, findFirstValues(sample));
+        int headerIndex = findHeader(location, csvSample, options);
+        int dataIndex = Math.max(headerIndex + 1, valuesIndex);
         if (dataIndex == sample.size()) {
+            if (sample.size() <= 1 || headerIndex >= 0) {
+                return Optional.empty();
+            }
             throw new InvalidVectorFileException(
                     location,
-                    sample.isEmpty() || headerIndex >= 0
-                            ? "has no rows"
-                            : "has no rows: its first records hold no number. It must be UTF-8 text, or have a byte order mark,"
-                                    + " with fields separated by commas, semicolons, tabs, bars or spaces");
+                    "has no rows: its first records hold no number. It must be UTF-8 text, or have a byte order mark,"
+                            + " with fields separated by semicolons, tabs, bars, spaces or, without --decimal-comma=true, commas. If it has stray quotes, pass --quotes=false");
         }
         List<String> firstRow = sample.get(dataIndex);
         List<String> names = new ArrayList<>();
         if (headerIndex >= 0) {
-            // NumPy writes its header as a comment.
-            sample.get(headerIndex).stream()
-                    .filter(name -> separator != ' ' || !name.equals("#"))
-                    .forEach(name -> names.add(name.replaceFirst("^# +", "")));
+            names.addAll(csvSample.getNames(headerIndex));
             checkHeader(location, names, firstRow);
+            if (Boolean.TRUE.equals(options.hasDecimalComma())
+                    && names.size() == 1
+                    && names.getFirst().matches(".*,\\S.*")) {
+                throw new InvalidVectorFileException(
+                        location,
+                        "has one column with decimal commas, but its header "
+                                + DecimalNumbers.quoteText(names.getFirst())
+                                + " suggests several; pass --decimal-comma=false, or remove the comma from the header");
+            }
         } else {
             for (int index = 0; index < firstRow.size(); index++) {
                 names.add(isMargin(sample.subList(dataIndex, sample.size()), index) ? "" : String.valueOf(index + 1));
@@ -77,60 +81,37 @@ record CsvLayout(
                         .mapToObj(fields::get))
                 .filter(DecimalNumbers::isNumber)
                 .toList();
-        return new CsvLayout(
-                separator, detectDecimalMark(location, numbers, options), dataIndex, headerIndex >= 0, names, columns);
+        return Optional.of(new CsvLayout(
+                separator, detectDecimalMark(location, numbers, options), dataIndex, headerIndex >= 0, names, columns));
     }
 
-    /** Returns the separator that yields the most numbers and the least text. */
-    private static char detectSeparator(byte[] prefix) throws IOException {
-        char bestSeparator = ',';
-        long bestScore = Long.MIN_VALUE;
-        for (char separator : SEPARATORS) {
-            long score = 0;
-            for (List<String> fields : parseSample(prefix, separator)) {
-                long valueCount =
-                        fields.stream().filter(DecimalNumbers::isValue).count();
-                long textCount =
-                        fields.stream().filter(field -> !field.isEmpty()).count() - valueCount;
-                // A space also splits titles and labels, so its text fields weigh more.
-                score += valueCount == 0 ? 0 : 2 * valueCount - textCount * (separator == ' ' ? 4 : 1) + RECORD_SCORE;
-            }
-            if (score > bestScore) {
-                bestScore = score;
-                bestSeparator = separator;
-            }
-        }
-        return bestSeparator;
-    }
-
-    private static List<List<String>> parseSample(byte[] prefix, char separator) throws IOException {
-        List<List<String>> sample = new ArrayList<>();
-        try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator)) {
-            for (List<String> fields = records.readRecord();
-                    !fields.isEmpty() && sample.size() < SAMPLE_RECORD_COUNT;
-                    fields = records.readRecord()) {
-                sample.add(fields.stream().map(CsvRecords::stripField).toList());
-            }
-        } catch (CsvParseException exception) {
-            // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
-            return sample;
-        }
-        return sample;
-    }
-
-    /** Returns the index of the first record with a value. */
-    private static int findFirstValues(List<List<String>> sample) {
-        int index = 0;
-        while (index < sample.size() && sample.get(index).stream().noneMatch(DecimalNumbers::isValue)) {
-            index++;
-        }
-        return index;
-    }
-
-    /** Returns the index of the header, or -1. Only records without any value are ever skipped as titles. */
-    private static int findHeader(String location, List<List<String>> sample, ReadOptions options)
+    /** Refuses two columns of integers if anything suggests one column with decimal commas. */
+    private static void checkSingleColumn(String location, List<List<String>> sample, int valuesIndex)
             throws InvalidVectorFileException {
-        int valuesIndex = findFirstValues(sample);
+        List<String> lines = sample.stream()
+                .skip(valuesIndex)
+                .map(fields -> String.join(",", fields))
+                .toList();
+        List<String> previous = valuesIndex == 0 ? List.of() : sample.get(valuesIndex - 1);
+        if (previous.size() > 1 || !lines.stream().allMatch(SPLIT_NUMBER.asMatchPredicate())) {
+            return;
+        }
+        boolean hasSingleName =
+                previous.size() == 1 && !CsvRecords.startsWithCommentMark(previous) && !previous.contains("sep=");
+        if (hasSingleName
+                || lines.stream().anyMatch(SPLIT_FRACTION.asMatchPredicate())
+                || (lines.size() > 1 && lines.stream().allMatch(line -> line.startsWith("0,")))) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "can be one column with decimal commas or two columns of integers; pass --decimal-comma=true or --decimal-comma=false");
+        }
+    }
+
+    /** Returns the index of the header, or -1. Only comments and records without any value are ever skipped as titles. */
+    private static int findHeader(String location, CsvSample csvSample, ReadOptions options)
+            throws InvalidVectorFileException {
+        List<List<String>> sample = csvSample.records();
+        int valuesIndex = csvSample.findFirstValues();
         if (Boolean.FALSE.equals(options.hasHeader()) || valuesIndex == sample.size()) {
             return -1;
         }
@@ -139,18 +120,15 @@ record CsvLayout(
                 .filter(name -> !DecimalNumbers.isNumber(name))
                 .toList();
         for (int index = valuesIndex - 1; index >= 0 && !textNames.isEmpty(); index--) {
-            List<String> candidate = sample.get(index);
+            List<String> candidate = csvSample.getNames(index);
             // A row of units can lie between the header and the values.
             if (candidate.size() >= values.size()
                     && textNames.stream().allMatch(name -> ColumnSelection.indexOfName(candidate, name) >= 0)) {
                 return index;
             }
         }
-        if (valuesIndex > 0) {
-            List<String> previous = sample.get(valuesIndex - 1);
-            if (previous.size() >= values.size() || (previous.size() > 1 && previous.size() == values.size() - 1)) {
-                return valuesIndex - 1;
-            }
+        if (valuesIndex > 0 && isHeader(csvSample, valuesIndex - 1, values.size(), options)) {
+            return valuesIndex - 1;
         }
         boolean hasNames = textNames.stream().anyMatch(name -> ColumnSelection.indexOfName(values, name) >= 0);
         boolean isNumbered = isColumnNumbering(values);
@@ -166,6 +144,17 @@ record CsvLayout(
                     "counts 0, 1, ..., so it can be a header or a vector; pass --header=true or --header=false");
         }
         return -1;
+    }
+
+    /** A comment is free text unless it has one name per column and no number. */
+    private static boolean isHeader(CsvSample sample, int index, int columnCount, ReadOptions options) {
+        List<String> names = sample.getNames(index);
+        if (CsvRecords.isComment(sample.records().get(index), sample.separator())) {
+            return names.size() == columnCount
+                    && (Boolean.TRUE.equals(options.hasHeader())
+                            || names.stream().noneMatch(DecimalNumbers::isNumber));
+        }
+        return names.size() >= columnCount || (names.size() > 1 && names.size() == columnCount - 1);
     }
 
     /** Recognizes the default column names of pandas. */

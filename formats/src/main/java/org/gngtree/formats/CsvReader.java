@@ -2,35 +2,54 @@ package org.gngtree.formats;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
-import java.nio.channels.Channels;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.gngtree.formats.storage.InputFile;
 
 /** Reads delimited text. A selected field holds one number or a bracketed list of numbers. */
 final class CsvReader extends RecordReader {
-    private static final Pattern LIST_SEPARATOR = Pattern.compile("\\s*,\\s*|\\s+");
 
     private static final Pattern SUMMARY_LABEL = Pattern.compile("(?i)((grand )?totals?|sum|average|mean):?");
 
     private final CsvLayout layout;
     private final CsvRecords records;
-    private List<String> lastFields = List.of();
+    private final boolean checksQuotedLines;
 
-    private CsvReader(InputFile input, CsvLayout layout) throws IOException {
+    /** Whether a record that starts with {@code #} cannot be a row, because column 1 holds numbers. */
+    private final boolean skipsComments;
+
+    private List<String> lastFields = List.of();
+    private long recordCount;
+
+    private CsvReader(InputFile input, CsvLayout layout, ReadOptions options) throws IOException {
         super(input.getLocation());
         this.layout = layout;
-        setColumnNames(layout.hasHeader() ? layout.columns().vectorNames() : List.of());
-        records = new CsvRecords(Channels.newInputStream(input.openChannel()), layout.separator());
-        for (int index = 0; index < layout.preambleRecordCount(); index++) {
-            records.readRecord();
-        }
+        setColumns(layout.columns());
+        checksQuotedLines = options.hasQuotes() == null;
+        skipsComments = Arrays.stream(layout.columns().vectorIndexes()).anyMatch(index -> index == 0);
+        records = new CsvRecords(TextInput.openStream(input), layout.separator(), options);
     }
 
     static RowReader open(InputFile input, ReadOptions options) throws IOException {
-        return new CsvReader(input, CsvLayout.detectLayout(input, options)).readFirstRow();
+        String location = input.getLocation();
+        CsvSample sample = CsvSample.readSample(input, options);
+        Optional<CsvLayout> layout = CsvLayout.detectLayout(location, sample, options);
+        if (layout.isPresent()) {
+            return new CsvReader(input, layout.get(), options).readFirstRow();
+        }
+        if (sample.records().isEmpty() && !TextInput.isPartitionFile(location)) {
+            throw new InvalidVectorFileException(location, "has no rows");
+        }
+        return new EmptyFileReader(sample.splitAtAllSeparators());
+    }
+
+    @Override
+    public List<String> getColumnNames() {
+        return layout.hasHeader() ? super.getColumnNames() : List.of();
     }
 
     @Override
@@ -48,8 +67,7 @@ final class CsvReader extends RecordReader {
         for (int index : vectorIndexes) {
             String field = CsvRecords.stripField(fields.get(index));
             if (field.startsWith("[") && field.endsWith("]")) {
-                for (String element : LIST_SEPARATOR.split(
-                        field.substring(1, field.length() - 1).strip(), -1)) {
+                for (String element : DecimalNumbers.splitList(field)) {
                     addNumber(element, '.', index);
                 }
             } else {
@@ -83,18 +101,56 @@ final class CsvReader extends RecordReader {
         records.close();
     }
 
-    private List<String> readFields() throws InvalidVectorFileException {
+    /** Returns the fields of the next row, or an empty list at the end. */
+    private List<String> readFields() throws IOException {
         try {
-            List<String> fields = records.readRecord();
-            if (fields.isEmpty()) {
-                checkLastRow();
+            for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
+                boolean isPreamble = recordCount++ < layout.preambleRecordCount();
+                boolean isRow = !isPreamble && !(skipsComments && CsvRecords.isComment(fields, layout.separator()));
+                if (checksQuotedLines && hasLineBreak(fields)) {
+                    checkQuotedLines(fields, isRow ? 1 : 0);
+                }
+                if (isRow) {
+                    lastFields = fields;
+                    return fields;
+                }
             }
-            lastFields = fields;
-            return fields;
-        } catch (CsvParseException exception) {
+        } catch (CsvParseException | UncheckedIOException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+            if (cause instanceof IOException readFailure) {
+                throw readFailure;
+            }
             throw new InvalidVectorFileException(
-                    location, getRowNumber(), "is truncated or has invalid quotes: " + cause.getMessage());
+                    location, getRowNumber(), CsvRecords.INVALID_QUOTES + ": " + cause.getMessage());
+        }
+        checkLastRow();
+        return List.of();
+    }
+
+    private static boolean hasLineBreak(List<String> fields) {
+        for (String field : fields) {
+            if (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Two stray quotes, such as inch marks, are valid quoting, and turn all rows between them into one field. */
+    private void checkQuotedLines(List<String> fields, int maxRowCount) throws InvalidVectorFileException {
+        String separator = String.valueOf(layout.separator());
+        long rowCount = String.join(separator, fields)
+                .lines()
+                .map(line ->
+                        layout.separator() == ' ' ? line.strip().split(" +", -1) : line.split("\\" + separator, -1))
+                .filter(parts -> Arrays.stream(layout.columns().vectorIndexes())
+                        .allMatch(index ->
+                                index < parts.length && DecimalNumbers.isValue(CsvRecords.stripField(parts[index]))))
+                .count();
+        if (rowCount > maxRowCount) {
+            throw createRowError(
+                    "has a quoted field that spans lines which resemble rows; pass --quotes=false if \" is an"
+                            + " ordinary character, or --quotes=true if the field has several lines");
         }
     }
 

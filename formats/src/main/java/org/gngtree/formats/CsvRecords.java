@@ -12,15 +12,22 @@ import java.util.List;
 
 /** The records of delimited text that have at least one non-blank field. */
 final class CsvRecords implements Closeable {
+    static final String INVALID_QUOTES =
+            "is truncated or has invalid quotes; pass --quotes=false if \" is an ordinary character";
+
+    /** A noncharacter, which text does not contain. */
+    private static final char NO_QUOTE = '\uffff';
+
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
     private final char separator;
     private long lineNumber;
 
-    CsvRecords(InputStream input, char separator) {
+    CsvRecords(InputStream input, char separator, ReadOptions options) {
         this.separator = separator;
         reader = CsvReader.builder()
                 .fieldSeparator(separator)
+                .quoteCharacter(Boolean.FALSE.equals(options.hasQuotes()) ? NO_QUOTE : '"')
                 .detectBomHeader(true)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -33,6 +40,17 @@ final class CsvRecords implements Closeable {
     /** Removes surrounding whitespace, including the no-break spaces of spreadsheets. */
     static String stripField(String field) {
         return field.replace('\u00a0', ' ').strip();
+    }
+
+    /** Returns whether a record starts with {@code #}, other than in an error value such as {@code #N/A}. */
+    static boolean startsWithCommentMark(List<String> fields) {
+        return fields.getFirst().startsWith("#") && !DecimalNumbers.isValue(fields.getFirst());
+    }
+
+    /** Returns whether a record starts with {@code #} and a space, as the headers and footers of NumPy do. */
+    static boolean isComment(List<String> fields, char separator) {
+        return (fields.getFirst().equals("#") && (separator == ' ' || fields.size() == 1))
+                || fields.getFirst().startsWith("# ");
     }
 
     /**

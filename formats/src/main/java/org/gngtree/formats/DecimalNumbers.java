@@ -10,15 +10,27 @@ final class DecimalNumbers {
     private static final Pattern MISSING_VALUE =
             Pattern.compile("(?i)[-+]?(nan|inf|infinity)|(?-i:NA|na)|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
 
-    private static final Pattern LIST = Pattern.compile("(?s)\\[\\s*[-+.\\d].*]");
+    private static final Pattern LIST = Pattern.compile("\\[\\s*([-+.\\d]|np\\.)[^\\[\\]]*]");
+
+    private static final Pattern LIST_SEPARATOR = Pattern.compile("\\s*,\\s*|\\s+");
+    private static final Pattern NUMPY_SCALAR = Pattern.compile("np\\.\\w+\\(([^()]*)\\)");
 
     private DecimalNumbers() {}
 
     /** Returns whether {@code text} is a number in any notation, a list of numbers, or the marker of a missing one. */
     static boolean isValue(String text) {
-        return isNumber(text)
-                || LIST.matcher(text).matches()
-                || MISSING_VALUE.matcher(text).matches();
+        return isNumber(text) || isList(text) || MISSING_VALUE.matcher(text).matches();
+    }
+
+    static boolean isList(String text) {
+        return text.startsWith("[") && LIST.matcher(text).matches();
+    }
+
+    /** Returns the elements of a bracketed list, as JSON, Python and NumPy print it. */
+    static String[] splitList(String text) {
+        String elements = text.substring(1, text.length() - 1).strip();
+        return LIST_SEPARATOR.split(
+                elements.endsWith(")") ? NUMPY_SCALAR.matcher(elements).replaceAll("$1") : elements, -1);
     }
 
     static boolean isNumber(String text) {

@@ -1,40 +1,81 @@
 package org.gngtree.formats;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
 
 /** The encodings of one coordinate in a binary file. */
 enum ElementType {
-    UINT8(Byte.BYTES),
-    INT8(Byte.BYTES),
-    FLOAT16(Short.BYTES),
-    FLOAT32(Float.BYTES),
-    FLOAT64(Double.BYTES);
+    UINT8('u', Byte.BYTES),
+    UINT16('u', Short.BYTES),
+    UINT32('u', Integer.BYTES),
+    UINT64('u', Long.BYTES),
+    INT8('i', Byte.BYTES),
+    INT16('i', Short.BYTES),
+    INT32('i', Integer.BYTES),
+    INT64('i', Long.BYTES),
+    FLOAT16('f', Short.BYTES),
+    FLOAT32('f', Float.BYTES),
+    FLOAT64('f', Double.BYTES);
 
+    static final String DESCRIPTION = "float16, float32, float64 or an integer type";
+
+    private final char kind;
     private final int byteCount;
 
-    ElementType(int byteCount) {
+    ElementType(char kind, int byteCount) {
+        this.kind = kind;
         this.byteCount = byteCount;
+    }
+
+    /** {@code kind} is NumPy's code: {@code u} for unsigned, {@code i} for signed and {@code f} for floating-point. */
+    static Optional<ElementType> findType(char kind, int byteCount) {
+        return Arrays.stream(values())
+                .filter(type -> type.kind == kind && type.byteCount == byteCount)
+                .findFirst();
+    }
+
+    static double convertUnsigned(long value) {
+        return (double) value + (value < 0 ? 0x1p64 : 0);
     }
 
     int getByteCount() {
         return byteCount;
     }
 
-    /** Consumes {@code count} elements of {@code source}, rounds them to float32 and stores them {@code stride} apart. */
-    void decodeElements(ByteBuffer source, int count, float[] destination, int offset, int stride) {
+    /** Returns whether float32 represents every value of this type. */
+    boolean fitsFloat32() {
+        return this == FLOAT32 || byteCount <= Short.BYTES;
+    }
+
+    /** Consumes {@code count} elements of {@code source}, and stores them {@code stride} apart from {@code firstIndex}. */
+    void decodeElements(ByteBuffer source, int count, RowBatch batch, int firstIndex, int stride) {
+        int endPosition = source.position() + count * byteCount;
         if (this == FLOAT32 && stride == 1) {
-            source.asFloatBuffer().get(destination, offset, count);
-            source.position(source.position() + count * byteCount);
-            return;
+            batch.setValues(firstIndex, source.asFloatBuffer(), count);
+        } else if (this == FLOAT64 && stride == 1) {
+            batch.setValues(firstIndex, source.asDoubleBuffer(), count);
+        } else {
+            for (int index = 0; index < count; index++) {
+                batch.setValue(firstIndex + index * stride, decodeElement(source));
+            }
         }
-        for (int index = 0; index < count; index++) {
-            destination[offset + index * stride] = switch (this) {
-                case UINT8 -> Byte.toUnsignedInt(source.get());
-                case INT8 -> source.get();
-                case FLOAT16 -> Float.float16ToFloat(source.getShort());
-                case FLOAT32 -> source.getFloat();
-                case FLOAT64 -> (float) source.getDouble();
-            };
-        }
+        source.position(endPosition);
+    }
+
+    private double decodeElement(ByteBuffer source) {
+        return switch (this) {
+            case UINT8 -> Byte.toUnsignedInt(source.get());
+            case UINT16 -> Short.toUnsignedInt(source.getShort());
+            case UINT32 -> (double) Integer.toUnsignedLong(source.getInt());
+            case UINT64 -> convertUnsigned(source.getLong());
+            case INT8 -> source.get();
+            case INT16 -> source.getShort();
+            case INT32 -> source.getInt();
+            case INT64 -> (double) source.getLong();
+            case FLOAT16 -> Float.float16ToFloat(source.getShort());
+            case FLOAT32 -> source.getFloat();
+            case FLOAT64 -> source.getDouble();
+        };
     }
 }

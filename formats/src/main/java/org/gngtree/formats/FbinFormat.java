@@ -10,7 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.gngtree.core.data.RowSource;
 
-/** The {@code .fbin} format: uint32 row count, uint32 dimension, then float32 rows, all little-endian. */
+/** The {@code .fbin} format: uint32 row count, uint32 dimension, then float32 rows, all little-endian. {@code .u8bin} and {@code .i8bin} have rows of bytes instead. */
 public final class FbinFormat {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final long MAX_ROW_COUNT = 0xFFFF_FFFFL;
@@ -44,13 +44,13 @@ public final class FbinFormat {
         }
     }
 
-    static MatrixLayout parseLayout(BinaryFile file) throws IOException {
+    static MatrixLayout parseLayout(BinaryFile file, ElementType elementType) throws IOException {
         ByteBuffer header = file.readHeader(0, HEADER_BYTES);
         return new MatrixLayout(
                 HEADER_BYTES,
                 Integer.toUnsignedLong(header.getInt()),
                 Integer.toUnsignedLong(header.getInt()),
-                ElementType.FLOAT32,
+                elementType,
                 ByteOrder.LITTLE_ENDIAN,
                 MatrixLayout.Arrangement.ROW_MAJOR,
                 /* endsFile= */ true);

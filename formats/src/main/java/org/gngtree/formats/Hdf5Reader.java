@@ -1,7 +1,9 @@
 package org.gngtree.formats;
 
 import io.jhdf.HdfFile;
+import io.jhdf.api.Attribute;
 import io.jhdf.api.Dataset;
+import io.jhdf.api.Node;
 import io.jhdf.api.dataset.ChunkedDataset;
 import io.jhdf.api.dataset.ContiguousDataset;
 import io.jhdf.dataset.chunked.ChunkedDatasetV4;
@@ -14,8 +16,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.SeekableByteChannel;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +31,16 @@ final class Hdf5Reader implements RowReader {
     private static final String DEFAULT_DATASET = "train";
     private static final int MAX_CHUNK_ROW_BYTES = 256 << 20;
 
+    /** Omits the Hamming distance, which for rows of zeros and ones is the squared Euclidean distance. */
+    private static final Pattern NON_EUCLIDEAN_DISTANCE =
+            Pattern.compile("(?i)angular|cosine|dot|ip|inner.?product|jaccard|manhattan|l1");
+
     static {
         FilterManager.addFilter(new Hdf5ChecksumFilter());
     }
 
     private final String location;
+    private final MonitoredChannel channel;
     private final HdfFile file;
     private final Dataset matrix;
     private final @Nullable Hdf5Labels labelDataset;
@@ -40,14 +49,19 @@ final class Hdf5Reader implements RowReader {
     private final int dimension;
     private final long rowCount;
     private final @Nullable MatrixReader contiguousRows;
-    private float[] decompressedRows = new float[0];
+    private final List<ByteBuffer> decompressedChunks = new ArrayList<>();
     private long firstDecompressedRow = -1;
     private long nextRow;
 
-    private Hdf5Reader(InputFile input, HdfFile file, ReadOptions options) throws IOException {
+    private Hdf5Reader(InputFile input, MonitoredChannel channel, ReadOptions options) throws IOException {
         location = input.getLocation();
-        this.file = file;
+        this.channel = channel;
+        file = new HdfFile(channel, URI.create("file:/input"));
         matrix = selectMatrix(location, file, options);
+        if (options.normalizes() == null) {
+            checkDistance(location, file);
+            checkDistance(location, matrix);
+        }
         elementType = getElementType(location, matrix);
         byteOrder = ((OrderedDataType) matrix.getDataType()).getByteOrder();
         rowCount = matrix.getDimensionsAsLong()[0];
@@ -75,15 +89,15 @@ final class Hdf5Reader implements RowReader {
     }
 
     static RowReader open(InputFile input, ReadOptions options) throws IOException {
-        SeekableByteChannel channel = input.openChannel();
+        MonitoredChannel channel = new MonitoredChannel(input.openChannel());
         try {
-            return new Hdf5Reader(input, new HdfFile(channel, URI.create("file:/input")), options);
+            return new Hdf5Reader(input, channel, options);
         } catch (IOException exception) {
             channel.close();
             throw exception;
         } catch (RuntimeException exception) {
             channel.close();
-            throw describeFailure(input.getLocation(), 0, exception);
+            throw describeFailure(channel, input.getLocation(), 0, exception);
         }
     }
 
@@ -106,19 +120,24 @@ final class Hdf5Reader implements RowReader {
     }
 
     @Override
-    public void readRows(int count, float[] destination, int offset, List<String> labels) throws IOException {
+    public boolean fitsFloat32() {
+        return elementType.fitsFloat32();
+    }
+
+    @Override
+    public void readRows(int count, RowBatch batch) throws IOException {
         if (labelDataset != null) {
             try {
-                labelDataset.readLabels(nextRow, count, labels);
+                labelDataset.readLabels(nextRow, count, batch.labels());
             } catch (RuntimeException exception) {
-                throw describeFailure(location, nextRow, exception);
+                throw describeFailure(channel, location, nextRow, exception);
             }
         }
         if (contiguousRows != null) {
-            contiguousRows.readRows(count, destination, offset, labels);
+            contiguousRows.readRows(count, batch);
         } else {
             for (int index = 0; index < count; index++) {
-                copyChunkedRow(nextRow + index, destination, offset + index * dimension);
+                copyChunkedRow(nextRow + index, batch, index * dimension);
             }
         }
         nextRow += count;
@@ -149,7 +168,7 @@ final class Hdf5Reader implements RowReader {
         }
     }
 
-    private void copyChunkedRow(long row, float[] destination, int offset) throws InvalidVectorFileException {
+    private void copyChunkedRow(long row, RowBatch batch, int offset) throws IOException {
         ChunkedDataset chunked = (ChunkedDataset) matrix;
         int[] shape = chunked.getChunkDimensions();
         long firstRow = row - row % shape[0];
@@ -160,26 +179,36 @@ final class Hdf5Reader implements RowReader {
                         "chunks of " + shape[0] + " rows need more than " + MAX_CHUNK_ROW_BYTES
                                 + " bytes; rewrite the dataset with fewer rows per chunk");
             }
-            decompressedRows = new float[shape[0] * dimension];
+            decompressedChunks.clear();
             try {
                 for (int column = 0; column < dimension; column += shape[1]) {
-                    decompressChunk(chunked, Math.toIntExact(firstRow), column, shape);
+                    byte[] chunk = chunked.getDecompressedChunk(new int[] {Math.toIntExact(firstRow), column});
+                    decompressedChunks.add(ByteBuffer.wrap(chunk, 0, shape[0] * shape[1] * elementType.getByteCount())
+                            .order(byteOrder));
                 }
             } catch (RuntimeException exception) {
-                throw describeFailure(location, row, exception);
+                throw describeFailure(channel, location, row, exception);
             }
             firstDecompressedRow = firstRow;
         }
-        System.arraycopy(decompressedRows, (int) (row - firstRow) * dimension, destination, offset, dimension);
+        for (int column = 0; column < dimension; column += shape[1]) {
+            ByteBuffer chunk = decompressedChunks.get(column / shape[1]);
+            chunk.position((int) (row - firstRow) * shape[1] * elementType.getByteCount());
+            elementType.decodeElements(chunk, Math.min(shape[1], dimension - column), batch, offset + column, 1);
+        }
     }
 
-    private void decompressChunk(ChunkedDataset chunked, int firstRow, int firstColumn, int[] shape) {
-        ByteBuffer chunk = ByteBuffer.wrap(chunked.getDecompressedChunk(new int[] {firstRow, firstColumn}))
-                .order(byteOrder);
-        int columnCount = Math.min(shape[1], dimension - firstColumn);
-        for (int row = 0; row < shape[0]; row++) {
-            chunk.position(row * shape[1] * elementType.getByteCount());
-            elementType.decodeElements(chunk, columnCount, decompressedRows, row * dimension + firstColumn, 1);
+    /** The files of ann-benchmarks name their metric in the attribute {@code distance}. */
+    private static void checkDistance(String location, Node node) throws InvalidVectorFileException {
+        Attribute attribute = node.getAttribute("distance");
+        if (attribute != null
+                && attribute.getData() instanceof String distance
+                && NON_EUCLIDEAN_DISTANCE.matcher(distance).matches()) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "is marked distance=" + distance
+                            + ", but searches use the Euclidean distance; pass --normalize to scale"
+                            + " each row to length 1, which orders neighbours by angle, or --normalize=false to keep the rows");
         }
     }
 
@@ -211,19 +240,21 @@ final class Hdf5Reader implements RowReader {
     }
 
     private static ElementType getElementType(String location, Dataset matrix) throws InvalidVectorFileException {
-        return switch (matrix.getDataType()) {
-            case FloatingPoint type when type.getSize() == 2 && type.getExponentSize() == 5 -> ElementType.FLOAT16;
-            case FloatingPoint type when type.getSize() == Float.BYTES -> ElementType.FLOAT32;
-            case FloatingPoint type when type.getSize() == Double.BYTES -> ElementType.FLOAT64;
-            case FixedPoint type when type.getSize() == 1 -> type.isSigned() ? ElementType.INT8 : ElementType.UINT8;
-            default ->
-                throw new InvalidVectorFileException(
-                        location,
-                        "dataset '" + matrix.getName() + "' must hold float16, float32, float64, int8 or uint8");
+        Optional<ElementType> elementType = switch (matrix.getDataType()) {
+            // The exponent distinguishes float16 from bfloat16.
+            case FloatingPoint type
+            when type.getSize() > 2 || type.getExponentSize() == 5 -> ElementType.findType('f', type.getSize());
+            case FixedPoint type -> ElementType.findType(type.isSigned() ? 'i' : 'u', type.getSize());
+            default -> Optional.empty();
         };
+        return elementType.orElseThrow(() -> new InvalidVectorFileException(
+                location, "dataset '" + matrix.getName() + "' must hold " + ElementType.DESCRIPTION));
     }
 
-    private static InvalidVectorFileException describeFailure(String location, long row, RuntimeException exception) {
+    private static InvalidVectorFileException describeFailure(
+            MonitoredChannel channel, String location, long row, RuntimeException exception) throws IOException {
+        channel.rethrowSourceFailure();
+
         return new InvalidVectorFileException(
                 location,
                 row,

@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
+import org.gngtree.formats.storage.SourceException;
 
 /** An input file cannot be used. The message names the file and, where one is at fault, the row. */
 public final class InvalidVectorFileException extends IOException {
@@ -13,5 +14,14 @@ public final class InvalidVectorFileException extends IOException {
     /** {@code rowNumber} counts from 0 within the file. */
     public InvalidVectorFileException(String file, long rowNumber, String problem) {
         this(file, "row " + rowNumber + " " + problem);
+    }
+
+    /** Throws the storage failure, if any, that a library has wrapped in {@code failure}. The file may then be valid. */
+    static void rethrowSourceFailure(Throwable failure) throws SourceException {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof SourceException sourceFailure) {
+                throw sourceFailure;
+            }
+        }
     }
 }

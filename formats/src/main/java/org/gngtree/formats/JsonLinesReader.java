@@ -1,7 +1,7 @@
 package org.gngtree.formats;
 
+import java.io.CharConversionException;
 import java.io.IOException;
-import java.nio.channels.Channels;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +16,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
@@ -47,11 +48,20 @@ final class JsonLinesReader extends RecordReader {
     private JsonLinesReader(InputFile input, ReadOptions options) throws IOException {
         super(input.getLocation());
         this.options = options;
-        parser = FACTORY.createParser(ObjectReadContext.empty(), Channels.newInputStream(input.openChannel()));
+        parser = FACTORY.createParser(ObjectReadContext.empty(), TextInput.openStream(input));
     }
 
     static RowReader open(InputFile input, ReadOptions options) throws IOException {
-        return new JsonLinesReader(input, options).readFirstRow();
+        try {
+            return new JsonLinesReader(input, options).readFirstRow();
+        } catch (JacksonIOException exception) {
+            throw exception.getCause();
+        }
+    }
+
+    @Override
+    boolean canBeEmpty() {
+        return TextInput.isPartitionFile(location);
     }
 
     @Override
@@ -71,7 +81,7 @@ final class JsonLinesReader extends RecordReader {
             }
             return true;
         } catch (JacksonException exception) {
-            throw describeSyntaxError(exception);
+            throw translateFailure(exception);
         }
     }
 
@@ -82,7 +92,7 @@ final class JsonLinesReader extends RecordReader {
             parser.skipChildren();
             return hasRecord;
         } catch (JacksonException exception) {
-            throw describeSyntaxError(exception);
+            throw translateFailure(exception);
         }
     }
 
@@ -142,10 +152,9 @@ final class JsonLinesReader extends RecordReader {
         Predicate<Object> isList = value -> value instanceof double[] vector && vector.length > 0;
         ColumnSelection columns = ColumnSelection.selectColumns(
                 location, names, index -> isList.test(fields.get(names.get(index))), options);
-        setColumnNames(columns.vectorNames());
+        setColumns(columns);
         labelField = columns.labelIndex() < 0 ? null : names.get(columns.labelIndex());
-        if (options.vectorColumns().isEmpty()
-                && columns.vectorNames().stream().map(fields::get).noneMatch(isList)) {
+        if (columns.isAllScalars()) {
             allowedFields = Set.copyOf(names);
         }
     }
@@ -208,7 +217,10 @@ final class JsonLinesReader extends RecordReader {
         };
     }
 
-    private InvalidVectorFileException describeSyntaxError(JacksonException exception) {
+    private IOException translateFailure(JacksonException exception) {
+        if (exception.getCause() instanceof IOException cause && !(cause instanceof CharConversionException)) {
+            return cause;
+        }
         return createRowError("is truncated or is not valid JSON in UTF-8: "
                 + exception.getOriginalMessage().replaceFirst("(?s) \\((start marker|not recognized).*", ""));
     }

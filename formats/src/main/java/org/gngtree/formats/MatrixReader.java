@@ -2,7 +2,6 @@ package org.gngtree.formats;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.gngtree.formats.MatrixLayout.Arrangement;
 import org.gngtree.formats.storage.InputFile;
 
@@ -23,7 +22,7 @@ final class MatrixReader implements RowReader {
         MatrixLayout parseLayout(BinaryFile file) throws IOException;
     }
 
-    private MatrixReader(BinaryFile file, MatrixLayout layout) throws IOException {
+    MatrixReader(BinaryFile file, MatrixLayout layout) throws IOException {
         this.file = file;
         this.layout = layout;
         dimension = RowReader.checkDimension(file.getLocation(), layout.dimension());
@@ -33,7 +32,7 @@ final class MatrixReader implements RowReader {
     }
 
     static MatrixReader open(InputFile input, LayoutParser parser) throws IOException {
-        BinaryFile file = new BinaryFile(input);
+        BinaryFile file = new BinaryFile(input.getLocation(), input.openChannel());
         try {
             return new MatrixReader(file, parser.parseLayout(file));
         } catch (IOException | RuntimeException exception) {
@@ -70,15 +69,20 @@ final class MatrixReader implements RowReader {
     }
 
     @Override
-    public void readRows(int rowCount, float[] destination, int offset, List<String> labels) throws IOException {
+    public boolean fitsFloat32() {
+        return layout.elementType().fitsFloat32();
+    }
+
+    @Override
+    public void readRows(int rowCount, RowBatch batch) throws IOException {
         boolean columnMajor = layout.arrangement() == Arrangement.COLUMN_MAJOR;
         int maxBatchRowCount = buffer.capacity() / rowBytes;
         for (int firstIndex = 0; firstIndex < rowCount; firstIndex += maxBatchRowCount) {
             int batchRowCount = Math.min(maxBatchRowCount, rowCount - firstIndex);
             if (columnMajor) {
-                readColumnMajorBatch(batchRowCount, destination, offset + firstIndex * dimension);
+                readColumnMajorBatch(batchRowCount, batch, firstIndex * dimension);
             } else {
-                readRowMajorBatch(batchRowCount, destination, offset + firstIndex * dimension);
+                readRowMajorBatch(batchRowCount, batch, firstIndex * dimension);
             }
             nextRow += batchRowCount;
         }
@@ -94,24 +98,24 @@ final class MatrixReader implements RowReader {
         file.close();
     }
 
-    private void readRowMajorBatch(int rowCount, float[] destination, int offset) throws IOException {
+    private void readRowMajorBatch(int rowCount, RowBatch batch, int offset) throws IOException {
         file.readBytes(layout.dataOffset() + nextRow * rowBytes, buffer, rowCount * rowBytes, nextRow);
         if (layout.arrangement() == Arrangement.ROW_MAJOR) {
-            layout.elementType().decodeElements(buffer, rowCount * dimension, destination, offset, 1);
+            layout.elementType().decodeElements(buffer, rowCount * dimension, batch, offset, 1);
             return;
         }
         for (int index = 0; index < rowCount; index++) {
             checkPrefix(nextRow + index);
-            layout.elementType().decodeElements(buffer, dimension, destination, offset + index * dimension, 1);
+            layout.elementType().decodeElements(buffer, dimension, batch, offset + index * dimension, 1);
         }
     }
 
-    private void readColumnMajorBatch(int rowCount, float[] destination, int offset) throws IOException {
+    private void readColumnMajorBatch(int rowCount, RowBatch batch, int offset) throws IOException {
         int elementBytes = layout.elementType().getByteCount();
         for (int axis = 0; axis < dimension; axis++) {
             long position = layout.dataOffset() + (axis * layout.rowCount() + nextRow) * elementBytes;
             file.readBytes(position, buffer, rowCount * elementBytes, nextRow);
-            layout.elementType().decodeElements(buffer, rowCount, destination, offset + axis, dimension);
+            layout.elementType().decodeElements(buffer, rowCount, batch, offset + axis, dimension);
         }
     }
 

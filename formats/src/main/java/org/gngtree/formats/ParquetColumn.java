@@ -7,6 +7,8 @@ import dev.hardwood.reader.LayerKind;
 import dev.hardwood.schema.ColumnSchema;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -42,8 +44,12 @@ final class ParquetColumn implements AutoCloseable {
                 && switch (schema.type()) {
                     case INT32, INT64 -> isNumeric(schema);
                     case BYTE_ARRAY -> !(schema.logicalType() instanceof LogicalType.DecimalType);
-                    default -> false;
+                    default -> schema.logicalType() instanceof LogicalType.UuidType;
                 };
+    }
+
+    boolean fitsFloat32() {
+        return schema.type() == PhysicalType.FLOAT || schema.logicalType() instanceof LogicalType.Float16Type;
     }
 
     String getName() {
@@ -68,6 +74,10 @@ final class ParquetColumn implements AutoCloseable {
         }
         if (schema.type() == PhysicalType.BYTE_ARRAY) {
             strings = reader.getStrings();
+        } else if (schema.logicalType() instanceof LogicalType.UuidType) {
+            strings = Arrays.stream(reader.getBinaries())
+                    .map(bytes -> bytes == null ? "" : formatUuid(bytes))
+                    .toArray(String[]::new);
         } else {
             numbers = getBatchNumbers();
         }
@@ -107,6 +117,11 @@ final class ParquetColumn implements AutoCloseable {
         reader.close();
     }
 
+    private static String formatUuid(byte[] bytes) {
+        ByteBuffer halves = ByteBuffer.wrap(bytes);
+        return new UUID(halves.getLong(), halves.getLong()).toString();
+    }
+
     private boolean isUnsigned() {
         return schema.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
     }
@@ -128,7 +143,7 @@ final class ParquetColumn implements AutoCloseable {
             }
             case INT64 -> {
                 long[] values = reader.getLongs();
-                yield index -> (double) values[index] + (isUnsigned && values[index] < 0 ? 0x1p64 : 0);
+                yield index -> isUnsigned ? ElementType.convertUnsigned(values[index]) : (double) values[index];
             }
             default -> {
                 ByteBuffer values = ByteBuffer.wrap(reader.getBinaryValues()).order(ByteOrder.LITTLE_ENDIAN);

@@ -9,6 +9,8 @@ import org.gngtree.formats.storage.InputFile;
 
 /** Serves Hardwood's range reads. */
 final class ParquetInput implements dev.hardwood.InputFile {
+    private static final int PAGE_HEADER_RANGE_BYTES = 1024;
+
     private final String location;
     private final SeekableByteChannel channel;
     private final ReentrantLock lock = new ReentrantLock();
@@ -23,11 +25,13 @@ final class ParquetInput implements dev.hardwood.InputFile {
 
     @Override
     public ByteBuffer readRange(long position, int byteCount) throws IOException {
-        if (position < 0 || byteCount < 0 || position + byteCount > channel.size()) {
+        // Hardwood 1.0.1 reads a page header with a range that can pass the end of a file with a short footer.
+        long requiredBytes = byteCount <= PAGE_HEADER_RANGE_BYTES ? 0 : byteCount;
+        if (position < 0 || byteCount < 0 || position + requiredBytes > channel.size()) {
             throw new EOFException("the range of " + byteCount + " bytes at " + position + " is outside the file");
         }
 
-        ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(byteCount, channel.size() - position));
         lock.lock();
         try {
             channel.position(position);

@@ -10,12 +10,18 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** Reads a Parquet file whose vector is a list column or a set of numeric columns. */
 final class ParquetReader extends RecordReader {
     private static final int DECODER_THREAD_COUNT = 2;
     private static final int BATCH_RECORD_COUNT = 512;
     private static final int RANGE_BYTES = 4 << 20;
+    private static final JsonPointer INDEX_COLUMNS = JsonPointer.compile("/index_columns");
 
     /** Hardwood announces its SIMD support at level INFO. The field keeps the weakly held logger alive. */
     private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -47,6 +53,11 @@ final class ParquetReader extends RecordReader {
     @Override
     boolean canBeEmpty() {
         return true;
+    }
+
+    @Override
+    public boolean fitsFloat32() {
+        return vectorColumns.stream().allMatch(ParquetColumn::fitsFloat32);
     }
 
     @Override
@@ -87,8 +98,10 @@ final class ParquetReader extends RecordReader {
             }
             return hasRecord;
         } catch (RuntimeException exception) {
+            InvalidVectorFileException.rethrowSourceFailure(exception);
+
             throw createRowError(
-                    "cannot be read: its row group is damaged, or its codec is not Snappy, Zstandard, gzip or LZ4: "
+                    "cannot be read: its row group is damaged, or its codec is not Snappy, Zstandard, gzip, LZ4 or Brotli: "
                             + exception.getMessage());
         }
     }
@@ -112,11 +125,13 @@ final class ParquetReader extends RecordReader {
         }
     }
 
-    private ParquetFileReader getFile() throws InvalidVectorFileException {
+    private ParquetFileReader getFile() throws IOException {
         if (file == null) {
             try {
                 file = ParquetFileReader.open(input, context);
             } catch (IOException | RuntimeException exception) {
+                InvalidVectorFileException.rethrowSourceFailure(exception);
+
                 throw createRowError(
                         "cannot be read: the file is truncated or is not Parquet: " + exception.getMessage());
             }
@@ -136,7 +151,8 @@ final class ParquetReader extends RecordReader {
                 names,
                 index -> schemas.get(index).maxRepetitionLevel() == 1 && ParquetColumn.isNumeric(schemas.get(index)),
                 options);
-        setColumnNames(selection.vectorNames());
+        setColumns(selection);
+        checkPandasIndex(parquet, selection);
         for (int index : selection.vectorIndexes()) {
             if (schemas.get(index).maxRepetitionLevel() > 1 || !ParquetColumn.isNumeric(schemas.get(index))) {
                 throw new InvalidVectorFileException(
@@ -153,9 +169,32 @@ final class ParquetReader extends RecordReader {
         if (labelIndex >= 0) {
             if (!ParquetColumn.isLabel(schemas.get(labelIndex))) {
                 throw new InvalidVectorFileException(
-                        location, "the label column '" + names.get(labelIndex) + "' must hold strings or integers");
+                        location,
+                        "the label column '" + names.get(labelIndex) + "' must hold strings, integers or UUIDs");
             }
             labelColumn = openColumn(parquet, labelIndex);
+        }
+    }
+
+    /** pandas stores a named index as an ordinary column, and lists it in the file's metadata. */
+    private void checkPandasIndex(ParquetFileReader parquet, ColumnSelection selection)
+            throws InvalidVectorFileException {
+        String metadata = parquet.getFileMetaData().keyValueMetadata().get("pandas");
+        if (metadata == null || !selection.isAllScalars()) {
+            return;
+        }
+        try (JsonParser parser = new JsonFactory().createParser(ObjectReadContext.empty(), metadata)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.VALUE_STRING
+                        && INDEX_COLUMNS.equals(
+                                parser.streamReadContext().pathAsPointer().head())
+                        && selection.vectorNames().contains(parser.getString())) {
+                    throw new InvalidVectorFileException(
+                            location,
+                            "column '" + parser.getString() + "' is the index of a pandas DataFrame; "
+                                    + ColumnSelection.ADVICE);
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
+import java.nio.DoubleBuffer;
 import java.util.List;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 abstract class RecordReader implements RowReader {
     final String location;
 
-    private final float[] values = new float[RowBlock.MAX_DIMENSION];
+    private final double[] values = new double[RowBlock.MAX_DIMENSION];
     private @Nullable String label;
-    private List<String> columnNames = List.of();
+    private @Nullable ColumnSelection columns;
     private int valueCount;
     private int dimension;
     private long rowNumber;
@@ -53,13 +54,13 @@ abstract class RecordReader implements RowReader {
 
     final void addValue(double value) {
         if (valueCount < values.length) {
-            values[valueCount] = (float) value;
+            values[valueCount] = value;
         }
         valueCount++;
     }
 
-    final void setColumnNames(List<String> names) {
-        columnNames = names;
+    final void setColumns(ColumnSelection selection) {
+        columns = selection;
     }
 
     final void setLabel(String newLabel) {
@@ -77,8 +78,22 @@ abstract class RecordReader implements RowReader {
     }
 
     @Override
-    public final List<String> getColumnNames() {
-        return columnNames;
+    public List<String> getColumnNames() {
+        return columns == null ? List.of() : columns.vectorNames();
+    }
+
+    @Override
+    public final List<String> getDefaultScalarColumns() {
+        return columns != null
+                        && columns.isAllScalars()
+                        && columns.vectorNames().size() == dimension
+                ? columns.vectorNames()
+                : List.of();
+    }
+
+    @Override
+    public boolean fitsFloat32() {
+        return false;
     }
 
     @Override
@@ -100,20 +115,30 @@ abstract class RecordReader implements RowReader {
     }
 
     @Override
-    public final void readRows(int rowCount, float[] destination, int offset, List<String> labels) throws IOException {
-        for (int index = 0; index < rowCount; index++) {
-            if (!hasDecodedRow && !decodeRecord()) {
-                throw createRowError("cannot be read: the file is truncated");
-            }
+    public final void readRows(int rowCount, RowBatch batch) throws IOException {
+        if (readAvailableRows(rowCount, batch) < rowCount) {
+            throw createRowError("cannot be read: the file is truncated");
+        }
+    }
+
+    @Override
+    public final int readFirstRows(int maxRowCount, RowBatch batch) throws IOException {
+        return readAvailableRows(maxRowCount, batch);
+    }
+
+    private int readAvailableRows(int maxRowCount, RowBatch batch) throws IOException {
+        int rowCount = 0;
+        for (; rowCount < maxRowCount && (hasDecodedRow || decodeRecord()); rowCount++) {
             if (valueCount != dimension) {
                 throw createRowError("has dimension " + valueCount + ", but row 0 has dimension " + dimension);
             }
-            System.arraycopy(values, 0, destination, offset + index * dimension, dimension);
+            batch.setValues(rowCount * dimension, DoubleBuffer.wrap(values), dimension);
             if (label != null) {
-                labels.add(label);
+                batch.labels().add(label);
             }
             finishRow();
         }
+        return rowCount;
     }
 
     private void finishRow() {

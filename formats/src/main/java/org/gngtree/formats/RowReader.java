@@ -27,14 +27,28 @@ interface RowReader extends Closeable {
         return List.of();
     }
 
+    /** Returns the column of each axis if the vector is, by default, all scalar columns; otherwise an empty list. */
+    default List<String> getDefaultScalarColumns() {
+        return List.of();
+    }
+
+    /** Returns whether float32 represents every value that the file's types allow. */
+    boolean fitsFloat32();
+
     /** Returns the number of rows in the file. A text format consumes the file to count them. */
     long countRows() throws IOException;
 
     void skipRows(long rowCount) throws IOException;
 
-    /**
-     * Stores the next {@code rowCount} rows from {@code destination[offset]}, and appends their labels to {@code
-     * labels} if there is a label column. The caller never reads past the end.
-     */
-    void readRows(int rowCount, float[] destination, int offset, List<String> labels) throws IOException;
+    /** Stores the next {@code rowCount} rows, and their labels if there is a label column. The rows must exist. */
+    void readRows(int rowCount, RowBatch batch) throws IOException;
+
+    /** Stores up to {@code maxRowCount} rows from row 0, and returns their number. {@link #countRows} may follow. */
+    default int readFirstRows(int maxRowCount, RowBatch batch) throws IOException {
+        int rowCount = (int) Math.min(maxRowCount, countRows());
+        if (rowCount > 0) {
+            readRows(rowCount, batch);
+        }
+        return rowCount;
+    }
 }

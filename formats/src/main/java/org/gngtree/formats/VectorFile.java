@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.formats.storage.InputFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}.
@@ -12,10 +13,59 @@ import org.gngtree.formats.storage.InputFile;
  * @param columnNames the columns that form the vector, if they are known and named
  */
 public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
-    /** Checks the header and the size of a binary file, or counts the rows of a text file. */
+    /** Checks the header, the size and the first rows of a file, and counts the rows of a text file. */
     public static VectorFile inspectFile(InputFile input, ReadOptions options) throws IOException {
         try (RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options)) {
+            checkFirstRows(input.getLocation(), reader, options);
             return new VectorFile(input, options, reader.getDimension(), reader.countRows(), reader.getColumnNames());
+        }
+    }
+
+    /** A cursor checks the rounding too, but its batches can be too short for that if the chunks are small. */
+    private static void checkFirstRows(String location, RowReader reader, ReadOptions options) throws IOException {
+        int dimension = reader.getDimension();
+        List<String> scalarColumns = reader.getDefaultScalarColumns();
+        // An earlier import has settled that the dataset's columns are coordinates.
+        boolean checksIdentifiers = scalarColumns.size() > 1
+                && !options.allowsIntegerColumns()
+                && scalarColumns.stream()
+                        .anyMatch(name -> ColumnSelection.indexOfName(options.columnOrder(), name) < 0);
+        if (dimension == 0 || !(checksIdentifiers || checksRounding(reader, options))) {
+            return;
+        }
+        int valueCount = RoundingCheck.getBatchRowCount(dimension) * dimension;
+        RowBatch sample = new RowBatch(
+                dimension,
+                new float[valueCount],
+                0,
+                reader.fitsFloat32() ? null : new double[valueCount],
+                new ArrayList<>());
+        int rowCount = reader.readFirstRows(RoundingCheck.getBatchRowCount(dimension), sample);
+        checkFinite(location, sample, 0, rowCount);
+        if (checksIdentifiers) {
+            IdentifierCheck.checkColumns(location, scalarColumns, sample, rowCount);
+        }
+        if (checksRounding(reader, options)) {
+            new RoundingCheck(location, dimension).checkRows(sample, 0, rowCount);
+        }
+    }
+
+    private static boolean checksRounding(RowReader reader, ReadOptions options) {
+        return !reader.fitsFloat32() && !options.allowsRounding();
+    }
+
+    private static void checkFinite(String location, RowBatch batch, long firstRow, int rowCount)
+            throws InvalidVectorFileException {
+        int dimension = batch.dimension();
+        for (int index = 0; index < rowCount * dimension; index++) {
+            float value = batch.values()[batch.offset() + index];
+            if (!Float.isFinite(value)) {
+                throw new InvalidVectorFileException(
+                        location,
+                        firstRow + index / dimension,
+                        "has " + value + " in column " + index % dimension
+                                + " (both count from 0); every value must be a finite float32");
+            }
         }
     }
 
@@ -35,10 +85,15 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
     /** Reads rows in ascending order and checks every value. Not thread-safe. */
     public final class RowCursor implements Closeable {
         private final RowReader reader;
+        private final RoundingCheck roundingCheck = new RoundingCheck(input.getLocation(), dimension);
+        private final double @Nullable [] exactValues;
         private long nextRow;
 
         private RowCursor(RowReader reader) {
             this.reader = reader;
+            exactValues = checksRounding(reader, options)
+                    ? new double[RoundingCheck.getBatchRowCount(dimension) * dimension]
+                    : null;
         }
 
         VectorFile getFile() {
@@ -52,18 +107,17 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
         public List<String> readRows(long firstRow, int count, float[] destination, int offset) throws IOException {
             List<String> labels = new ArrayList<>();
             reader.skipRows(firstRow - nextRow);
-            reader.readRows(count, destination, offset, labels);
-            nextRow = firstRow + count;
-            for (int index = 0; index < count * dimension; index++) {
-                float value = destination[offset + index];
-                if (!Float.isFinite(value)) {
-                    throw new InvalidVectorFileException(
-                            input.getLocation(),
-                            firstRow + index / dimension,
-                            "has " + value + " in column " + index % dimension
-                                    + " (both count from 0); every value must be a finite float32");
+            int maxBatchRowCount = exactValues == null ? count : RoundingCheck.getBatchRowCount(dimension);
+            for (int row = 0; row < count; row += maxBatchRowCount) {
+                int batchRowCount = Math.min(maxBatchRowCount, count - row);
+                RowBatch batch = new RowBatch(dimension, destination, offset + row * dimension, exactValues, labels);
+                reader.readRows(batchRowCount, batch);
+                checkFinite(input.getLocation(), batch, firstRow + row, batchRowCount);
+                if (exactValues != null) {
+                    roundingCheck.checkRows(batch, firstRow + row, batchRowCount);
                 }
             }
+            nextRow = firstRow + count;
             if (Boolean.TRUE.equals(options.normalizes())) {
                 for (int row = 0; row < count; row++) {
                     normalizeRow(firstRow + row, destination, offset + row * dimension);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.storage.InputFile;
@@ -142,10 +143,35 @@ public final class VectorFiles implements RowSource {
         }
     }
 
-    /** Inspects several files at a time, and omits the Parquet files without rows, which Spark often writes. */
+    /** A single line of text is a header only if it names the columns of another file. Otherwise it is an unreadable row. */
+    private static List<VectorFile> omitEmptyFiles(List<VectorFile> files, ReadOptions options)
+            throws InvalidVectorFileException {
+        List<VectorFile> filesWithRows =
+                files.stream().filter(file -> file.dimension() > 0).toList();
+        List<List<String>> knownNames = Stream.concat(
+                        Stream.of(options.columnOrder(), options.listNamedColumns()),
+                        filesWithRows.stream().map(VectorFile::columnNames))
+                .filter(names -> !names.isEmpty())
+                .distinct()
+                .toList();
+        for (VectorFile file : files) {
+            String location = file.input().getLocation();
+            if (file.dimension() == 0
+                    && !file.columnNames().isEmpty()
+                    && !TextInput.isPartitionFile(location)
+                    && knownNames.stream().noneMatch(Set.copyOf(file.columnNames())::containsAll)) {
+                throw new InvalidVectorFileException(
+                        location,
+                        "has no rows: its only line holds no number and is not the header of the other files");
+            }
+        }
+        return filesWithRows;
+    }
+
+    /** Inspects several files at a time, and omits the files without rows, which Spark often writes. */
     public static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
         try {
-            return inputs.stream()
+            List<VectorFile> files = inputs.stream()
                     .gather(Gatherers.<InputFile, VectorFile>mapConcurrent(MAX_INSPECTION_THREAD_COUNT, input -> {
                         try {
                             return VectorFile.inspectFile(input, options);
@@ -153,8 +179,8 @@ public final class VectorFiles implements RowSource {
                             throw new UncheckedIOException(exception);
                         }
                     }))
-                    .filter(file -> file.dimension() > 0)
                     .toList();
+            return omitEmptyFiles(files, options);
         } catch (UncheckedIOException exception) {
             throw Objects.requireNonNull(exception.getCause());
         }

@@ -10,13 +10,16 @@ import org.gngtree.formats.storage.InputFile;
 /** The supported input formats. The file name's extension, in any letter case, selects one. */
 public enum VectorFormat {
     FBIN(".fbin"),
+    U8BIN(".u8bin"),
+    I8BIN(".i8bin"),
     FVECS(".fvecs"),
     BVECS(".bvecs"),
     NPY(".npy"),
+    NPZ(".npz"),
     HDF5(".hdf5 .h5"),
     PARQUET(".parquet .pq"),
-    CSV(".csv .tsv .txt"),
-    JSON_LINES(".jsonl .ndjson");
+    CSV(".csv .tsv .txt .csv.gz .tsv.gz .txt.gz"),
+    JSON_LINES(".jsonl .ndjson .jsonl.gz .ndjson.gz");
 
     /** Separated by spaces. */
     private final String extensions;
@@ -34,7 +37,7 @@ public enum VectorFormat {
     /** Selects the files of a directory. A {@code .txt} file is more often a description, so it must be named. */
     public static boolean isVectorFile(String location) {
         return findFormat(location).isPresent()
-                && !location.toLowerCase(Locale.ROOT).endsWith(".txt");
+                && !location.toLowerCase(Locale.ROOT).matches(".*\\.txt(\\.gz)?");
     }
 
     static VectorFormat requireFormat(String location) throws InvalidVectorFileException {
@@ -47,15 +50,18 @@ public enum VectorFormat {
 
     /** Returns whether a reader can start at any row without decoding the earlier ones. */
     public boolean hasRandomAccess() {
-        return this != PARQUET && this != CSV && this != JSON_LINES;
+        return this != NPZ && this != PARQUET && this != CSV && this != JSON_LINES;
     }
 
     RowReader openReader(InputFile input, ReadOptions options) throws IOException {
         return switch (this) {
-            case FBIN -> openMatrix(input, options, FbinFormat::parseLayout);
+            case FBIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.FLOAT32));
+            case U8BIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.UINT8));
+            case I8BIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.INT8));
             case FVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.FLOAT32));
             case BVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.UINT8));
-            case NPY -> openMatrix(input, options, NpyFormat::parseLayout);
+            case NPY -> openMatrix(input, options, NpyHeader::parseLayout);
+            case NPZ -> NpzReader.open(input, options);
             case HDF5 -> Hdf5Reader.open(input, options);
             case PARQUET -> ParquetReader.open(input, options);
             case CSV -> CsvReader.open(input, options);
@@ -71,7 +77,7 @@ public enum VectorFormat {
             throws IOException {
         if (options.labelColumn() != null) {
             throw new InvalidVectorFileException(
-                    input.getLocation(), "has no labels; --label-column needs CSV, JSON Lines, Parquet or HDF5");
+                    input.getLocation(), "has no labels; --label-column needs CSV, JSON Lines, Parquet, HDF5 or .npz");
         }
         return MatrixReader.open(input, parser);
     }

@@ -30,7 +30,10 @@ class AllFormatsTest {
             "contiguous.hdf5",
             "chunked-gzip.hdf5",
             "checksums.hdf5",
-            "resizable-rows.hdf5");
+            "resizable-rows.hdf5",
+            "stored.npz",
+            "compressed.npz",
+            "pandas.jsonl.gz");
 
     @TempDir
     Path directory;
@@ -54,7 +57,19 @@ class AllFormatsTest {
                 "checksums.hdf5",
                 "resizable-rows.hdf5",
                 "empty-groups.parquet",
-                "bytes.npy"
+                "bytes.npy",
+                "rows.u8bin",
+                "int32.npy",
+                "int64.npy",
+                "stacked.npy",
+                "stored.npz",
+                "compressed.npz",
+                "column-major.npz",
+                "pandas.csv.gz",
+                "pandas.jsonl.gz",
+                "brotli.parquet",
+                "lz4.parquet",
+                "repeated.parquet"
             })
     void sameRowsGiveSameTreeDigest(String name) throws IOException {
         assertThat(computeDigest(name)).isEqualTo(computeDigest("rows.fbin"));
@@ -72,7 +87,13 @@ class AllFormatsTest {
                 "chunked-gzip.hdf5",
                 "checksums.hdf5",
                 "resizable-rows.hdf5",
-                "empty-groups.parquet"
+                "empty-groups.parquet",
+                "repeated.parquet",
+                "stored.npz",
+                "compressed.npz",
+                "column-major.npz",
+                "pandas.csv.gz",
+                "pandas.jsonl.gz"
             })
     void readsSelectedChunksWithTheirLabels(String name) throws IOException {
         FileChunks chunks = FileChunks.planChunks(List.of(90L, 0L, 300L), 80).getLast();
@@ -137,7 +158,8 @@ class AllFormatsTest {
         "rows.jsonl, 299",
         "lists.parquet, 0",
         "contiguous.hdf5, 299",
-        "chunked-gzip.hdf5, 280"
+        "chunked-gzip.hdf5, 280",
+        "stored.npz, 0"
     })
     void truncationNamesFileAndRow(String name, int expectedRow) throws IOException {
         byte[] bytes = Files.readAllBytes(getFile(name));
@@ -159,6 +181,64 @@ class AllFormatsTest {
             assertThat(cursor.readRows(200, 1, values, 0)).containsExactly("200");
         }
         assertThat(values).startsWith(rows.get(200)).endsWith(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "uuid.parquet, name, fedc0000-0000-0000-0000-000000000000, fedc0000-0000-0000-0000-00000000012b",
+        "stored.npz, ids, -1, 298"
+    })
+    void formatsLabelsThatAreNotStrings(String name, String column, String expectedFirst, String expectedLast)
+            throws IOException {
+        try (VectorFile.RowCursor cursor = SampleRows.openFile(getFile(name), SampleRows.selectLabels(column))
+                .getFiles()
+                .getFirst()
+                .openCursor()) {
+            assertThat(cursor.readRows(0, 300, new float[1200], 0))
+                    .startsWith(expectedFirst)
+                    .endsWith(expectedLast);
+        }
+    }
+
+    @Test
+    void readsSignedBytes() throws IOException {
+        float[] expected = {-128, -1, 127};
+        Path file = SampleRows.writeFile(directory.resolve("a.i8bin"), List.of(expected));
+
+        assertThat(SampleRows.readValues(VectorFiles.open(List.of(file)))).isEqualTo(expected);
+    }
+
+    @Test
+    void oneDimensionalArrayIsOneRow() throws IOException {
+        assertThat(openFile("vector.npy").getRowCount()).isEqualTo(1);
+        assertThat(SampleRows.readValues(openFile("vector.npy"))).isEqualTo(rows.get(1));
+    }
+
+    @Test
+    void oneOfSeveralMatricesMustBeNamed() throws IOException {
+        ReadOptions options = new ReadOptions(List.of("test"), List.of(), null, null, null);
+
+        assertThatThrownBy(() -> openFile("two-matrices.npz"))
+                .hasMessageContainingAll("--vector-column", "train, test");
+        assertThat(SampleRows.readValues(SampleRows.openFile(getFile("two-matrices.npz"), options)))
+                .isEqualTo(rows.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stored.npz", "column-major.npz", "pandas.csv.gz", "pandas.jsonl.gz"})
+    void refusesDamagedAndTruncatedArchives(String name) throws IOException {
+        byte[] bytes = Files.readAllBytes(getFile(name));
+        Path truncated = Files.write(directory.resolve("cut-" + name), Arrays.copyOf(bytes, bytes.length / 2));
+        // This byte is in the checksum of a gzip file, and in the last array of an .npz file.
+        bytes[bytes.length - (name.endsWith(".gz") ? 6 : 400)] ^= 1;
+        Path damaged = Files.write(directory.resolve(name), bytes);
+
+        assertThatThrownBy(() -> SampleRows.readValues(VectorFiles.open(List.of(truncated))))
+                .isInstanceOf(InvalidVectorFileException.class)
+                .hasMessageContainingAll(name, "truncated");
+        assertThatThrownBy(() -> SampleRows.readValues(VectorFiles.open(List.of(damaged))))
+                .isInstanceOf(InvalidVectorFileException.class)
+                .hasMessageContainingAll(name, "damaged");
     }
 
     @Test

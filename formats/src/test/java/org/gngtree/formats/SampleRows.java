@@ -15,7 +15,7 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.storage.LocalFile;
 
-/** The same rows in every format. Parquet and HDF5 come from {@code write_samples.py}; the rest is encoded here. */
+/** The same rows in every format. Resources come from {@code write_samples.py}; other files are encoded here. */
 final class SampleRows {
     static final int ROW_COUNT = 300;
     static final int DIMENSION = 4;
@@ -65,6 +65,24 @@ final class SampleRows {
         return new ReadOptions(List.of(), List.of(), column, null, null);
     }
 
+    static ReadOptions createOptions(Boolean normalizes, boolean allowsRounding, boolean allowsIntegerColumns) {
+        return new ReadOptions(
+                List.of(),
+                List.of(),
+                null,
+                null,
+                null,
+                null,
+                normalizes,
+                allowsRounding,
+                allowsIntegerColumns,
+                List.of());
+    }
+
+    static float[] readValues(Path file, ReadOptions options) throws IOException {
+        return readValues(openFile(file, options));
+    }
+
     static float[] readValues(RowSource source) throws IOException {
         RowBlock rows = new RowBlock(source.getDimension(), (int) source.getRowCount());
         source.readBlocks(64, rows::addRows);
@@ -92,7 +110,7 @@ final class SampleRows {
 
     private static byte[] encodeBinary(String extension, List<float[]> rows) {
         ByteBuffer buffer = ByteBuffer.allocate(1 << 16).order(ByteOrder.LITTLE_ENDIAN);
-        if (extension.equals("fbin")) {
+        if (extension.endsWith("bin")) {
             buffer.putInt(rows.size()).putInt(rows.getFirst().length);
         } else if (extension.equals("npy")) {
             String header = "{'descr': '<f4', 'fortran_order': False, 'shape': (%d, %d)}\n"
@@ -104,7 +122,7 @@ final class SampleRows {
                 buffer.putInt(row.length);
             }
             for (float value : row) {
-                if (extension.equals("bvecs")) {
+                if (extension.equals("bvecs") || extension.endsWith("8bin")) {
                     buffer.put((byte) (int) value);
                 } else {
                     buffer.putFloat(value);

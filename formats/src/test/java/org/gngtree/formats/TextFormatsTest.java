@@ -39,6 +39,9 @@ class TextFormatsTest {
                 "x,y\n\"1,5\",-2\n\"0,25\",4000\n",
                 "x\ty\n1.5\t\u22122\n0.25\t4000\n",
                 "Si,Na\n1.5,-2\n0.25,4000\n",
+                "# model v2 dimension 2\n1.5 -2\n0.25 4000\n",
+                "# 2 2\n1.5 -2\n0.25 4000\n",
+                "# model, version, size\n#\n1.5,-2\n0.25,4000\n# 2 rows\n",
                 "x|y\n1.5|-2\n0.25|4000\n",
                 "# x y\n1.5e+00 -2.0e+00\n2.5e-01  4.0e+03\n",
                 "Weekly export,\n,\nx,y\n1.5,-2\n\n,\n0.25,4000\n,\n",
@@ -86,6 +89,13 @@ class TextFormatsTest {
                 Arguments.of("a.csv", "0,1\n1.5,-2\n", "--header=true"),
                 Arguments.of("a.csv", "x;y\n1,500;2\n", "--decimal-comma"),
                 Arguments.of("a.csv", "x;y\n1,5;2\n1.234;2\n", "row 1 (line 3) has '1.234' in column 'x'"),
+                Arguments.of("a.csv", "weight\n0,34\n1,25\n", "--decimal-comma=false"),
+                Arguments.of("a.csv", "3,34\n1,05\n", "--decimal-comma=false"),
+                Arguments.of("a.csv", "0,34\n0,25\n", "--decimal-comma=false"),
+                Arguments.of("a.tsv", "\"a\t1\t2\nb\t3\t4\n", "--quotes=false"),
+                Arguments.of("a.tsv", "\"a\" b\t1\t2\nb\t3\t4\n", "--quotes=false"),
+                Arguments.of("a.csv", "1,2\n#,3\n", "has '#'"),
+                Arguments.of("a.csv.gz", "1,2\n", "not gzip"),
                 Arguments.of("a.csv", "ID,x\n7,1.5\n", "--label-column"),
                 Arguments.of("a.csv", "city,x\nOslo,1.5\n", "'Oslo' in column 'city'"),
                 Arguments.of("a.csv", "#N/A,#N/A\n1,2\n", "row 0 (line 1) has '#N/A'"),
@@ -123,6 +133,86 @@ class TextFormatsTest {
                 .isEqualTo(EXPECTED_VALUES);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "wide-lists.csv",
+                "wide-lists.tsv",
+                "wide-arrays.csv",
+                "wide-scalars.csv",
+                "wide-savetxt.txt",
+                "wide-savetxt.csv"
+            })
+    void readsWideRowsOfPandasAndNumpy(String name) throws IOException {
+        float[] expected = new float[72];
+        for (int index = 0; index < expected.length; index++) {
+            expected[index] = index / 4f - 9;
+        }
+        VectorFiles file = SampleRows.openFile(SampleRows.getResource(name), ReadOptions.DEFAULT);
+
+        assertThat(file.getDimension()).isEqualTo(24);
+        assertThat(SampleRows.readValues(file)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0,34\n1,05\n", "weight\n0,34\n1,05\n", "weight, kg\n0,34\n1,05\n"})
+    void decimalCommaOptionDecidesTheColumnCount(String text) throws IOException {
+        assertThat(readValues("a.csv", text, StandardCharsets.UTF_8, selectDecimalComma(true)))
+                .containsExactly(0.34f, 1.05f);
+        assertThat(readValues("a.csv", text, StandardCharsets.UTF_8, selectDecimalComma(false)))
+                .containsExactly(0, 34, 1, 5);
+    }
+
+    @Test
+    void commaSeparatesOnlyQuotedNumbersWithDecimalCommas() throws IOException {
+        ReadOptions options = selectDecimalComma(true);
+
+        assertThat(readValues("a.csv", "x,y\n\"1,5\",-2\n\"0,25\",4000\n", StandardCharsets.UTF_8, options))
+                .isEqualTo(EXPECTED_VALUES);
+        assertThatThrownBy(() -> readValues("a.csv", "x,y\n1,2\n", StandardCharsets.UTF_8, options))
+                .hasMessageContainingAll("'x,y'", "--decimal-comma=false");
+    }
+
+    /** Each text has four rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", ",", ";", "|"})
+    void strayQuotesDoNotMergeRows(String separator) throws IOException {
+        String labelsFirst = "\"a\t1\t2\nb\t3\t4\nc 12\"\t5\t6\nd\t7\t8\n".replace("\t", separator);
+        String labelsLast = "1\t2\td\n3\t4\t\"a\n5\t6\tb\n7\t8\tc 12\"\n".replace("\t", separator);
+
+        assertThatThrownBy(() -> readLabels(labelsFirst, "1", null))
+                .hasMessageContainingAll("row 0 (line 1)", "--quotes=false");
+        assertThatThrownBy(() -> readLabels(labelsLast, "3", null))
+                .hasMessageContainingAll("row 1 (line 2)", "--quotes=false");
+        assertThat(readLabels(labelsFirst, "1", false)).containsExactly("\"a", "b", "c 12\"", "d");
+        assertThat(readLabels(labelsLast, "3", false)).containsExactly("d", "\"a", "b", "c 12\"");
+        assertThat(readLabels(labelsFirst, "1", true)).hasSize(2);
+    }
+
+    @Test
+    void readsLabelsWithLineBreaksAndCommentMarks() throws IOException {
+        assertThat(readLabels("1,2,\"a, b\nc, d\"\n3,4,e\n", "3", null)).containsExactly("a, b\nc, d", "e");
+        assertThat(readLabels("# 1,1,2\nb,3,4\n# 3,5,6\n", "1", null)).containsExactly("# 1", "b", "# 3");
+        assertThat(readLabels("#1 1 2\nb 3 4\n# 5 6\n", "1", null)).containsExactly("#1", "b", "#");
+        assertThat(readLabels("# 1 2\nb 3 4\n", "1", null)).containsExactly("#", "b");
+    }
+
+    @Test
+    void omitsPartitionsWithoutRowsButNotUnreadableRows() throws IOException {
+        Path rows = Files.writeString(directory.resolve("part-00003.csv"), "x,y\n1.5,-2\n0.25,4000\n");
+        List<Path> files = List.of(
+                Files.writeString(directory.resolve("part-00000.csv"), "x,y\n"),
+                Files.writeString(directory.resolve("part-00001.csv"), ""),
+                Files.writeString(directory.resolve("part-00002.jsonl"), ""),
+                Files.writeString(directory.resolve("sunday.csv"), "\"x\",\"y\"\r\n"),
+                rows);
+        Path unreadable = Files.writeString(directory.resolve("monday.csv"), "1.5:2\n");
+
+        assertThat(SampleRows.readValues(VectorFiles.open(files))).isEqualTo(EXPECTED_VALUES);
+        assertThatThrownBy(() -> VectorFiles.open(List.of(rows, unreadable)))
+                .hasMessageContaining("monday.csv: has no rows");
+    }
+
     @Test
     void skipsUnitsAndRefusesTotals() throws IOException {
         String table = "name,x,y\n,mm,mm\nsum,1.5,-2\nb,0.25,4000\n";
@@ -149,6 +239,21 @@ class TextFormatsTest {
         assertThatThrownBy(() -> readValues(
                         "a.csv", "name,x\nRené,1\n", StandardCharsets.ISO_8859_1, SampleRows.selectLabels("Name")))
                 .hasMessageContainingAll("row 0", "CSV UTF-8");
+    }
+
+    private static ReadOptions selectDecimalComma(boolean hasDecimalComma) {
+        return new ReadOptions(List.of(), List.of(), null, null, hasDecimalComma);
+    }
+
+    private List<String> readLabels(String text, String column, Boolean hasQuotes) throws IOException {
+        ReadOptions options =
+                new ReadOptions(List.of(), List.of(), column, null, null, hasQuotes, null, false, false, List.of());
+        VectorFile file = SampleRows.openFile(Files.writeString(directory.resolve("a.csv"), text), options)
+                .getFiles()
+                .getFirst();
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            return cursor.readRows(0, (int) file.rowCount(), new float[8], 0);
+        }
     }
 
     private float[] readValues(String name, String text, Charset charset, ReadOptions options) throws IOException {

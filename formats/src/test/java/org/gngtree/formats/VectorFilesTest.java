@@ -133,8 +133,8 @@ class VectorFilesTest {
     @Test
     void refusesOtherContents() throws IOException {
         Path file = directory.resolve("rows.npy");
-        assertRefused("dtype must be", Files.write(file, encodeNpy(1, "<i4", "False", "(1, 1)", new byte[4])));
-        assertRefused("shape must be", Files.write(file, encodeNpy(1, "<f4", "False", "(1, 1, 1)", new byte[4])));
+        assertRefused("dtype must be", Files.write(file, encodeNpy(1, "<c8", "False", "(1, 1)", new byte[8])));
+        assertRefused("shape must be", Files.write(file, encodeNpy(1, "<f4", "False", "(1, 2, 1)", new byte[8])));
         assertRefused("version must be", Files.write(file, encodeNpy(4, "<f4", "False", "(1, 1)", new byte[4])));
         assertRefused("magic string", Files.writeString(file, "1.0, 2.0, 3.0, 4.0"));
         assertRefused("extension must be one of .fbin", Files.writeString(directory.resolve("rows.xlsx"), "1"));

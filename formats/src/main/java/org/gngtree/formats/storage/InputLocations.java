@@ -2,32 +2,39 @@ package org.gngtree.formats.storage;
 
 import java.io.IOException;
 import java.nio.file.FileSystems;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Expands the locations that a user names (files, directories, globs and their S3 equivalents) to files. */
+/**
+ * Expands the locations that a user names (files, directories, globs and their S3 equivalents) to files. A name that
+ * exists is never a pattern.
+ */
 public final class InputLocations {
-    private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
+    /** Brackets around one letter or digit, and braces without a comma, offer no choice, so they are part of a name. */
+    private static final String LITERAL_BRACKET = "(?=\\[\\w]|\\{[^,{}]*})";
+
+    private static final Pattern GLOB_CHARACTER = Pattern.compile("(?!" + LITERAL_BRACKET + ")[*?\\[{]");
     /** Hidden files, the lock files of spreadsheets, and the marker and temporary files of Spark. */
     private static final Pattern HIDDEN_PATH = Pattern.compile("(^|/)([._]|~\\$)");
 
+    private static final int MAX_LISTED_FILE_COUNT = 5;
+
     private final @Nullable S3Access s3Access;
     private final Predicate<String> isVectorFile;
+    private final Consumer<String> messages;
 
-    /** {@code isVectorFile} selects the files of a directory by name. */
-    public InputLocations(@Nullable S3Access s3Access, Predicate<String> isVectorFile) {
+    /** {@code isVectorFile} selects the files of a directory by name, and {@code messages} is told of the others. */
+    public InputLocations(@Nullable S3Access s3Access, Predicate<String> isVectorFile, Consumer<String> messages) {
         this.s3Access = s3Access;
         this.isVectorFile = isVectorFile;
+        this.messages = messages;
     }
 
     public static boolean isS3Location(String location) {
@@ -38,13 +45,13 @@ public final class InputLocations {
     public List<InputFile> expandLocations(List<String> locations) throws IOException {
         List<InputFile> files = new ArrayList<>();
         for (String location : locations) {
-            List<? extends InputFile> matches = isS3Location(location) ? listObjects(location) : listFiles(location);
+            FileTree tree =
+                    isS3Location(location) ? new S3FileTree(createClient(location, s3Access)) : new LocalFileTree();
+            List<InputFile> matches = expandLocation(tree, location);
             if (matches.isEmpty()) {
                 throw new IOException(location + ": matches no vector file");
             }
-            matches.stream()
-                    .sorted(Comparator.comparing(InputFile::getLocation))
-                    .forEach(files::add);
+            files.addAll(matches);
         }
         return files;
     }
@@ -56,70 +63,82 @@ public final class InputLocations {
         return new S3Client(s3Access);
     }
 
-    private List<LocalFile> listFiles(String location) throws IOException {
-        Path path = Path.of(location);
+    private List<InputFile> expandLocation(FileTree tree, String location) throws IOException {
+        if (tree.isFile(location)) {
+            return List.of(tree.describeFile(location));
+        }
+        String directory = location.isEmpty() || location.endsWith("/") ? location : location + "/";
+        if (tree.isDirectory(directory)) {
+            return expandDirectory(tree, directory);
+        }
         Matcher glob = GLOB_CHARACTER.matcher(location);
-        if (Files.isDirectory(path)) {
-            return walkDirectory(path, Integer.MAX_VALUE, isVectorFile);
+        while (glob.find()) {
+            int nameEnd = location.indexOf('/', glob.start());
+            if (nameEnd < 0 || !tree.isDirectory(location.substring(0, nameEnd + 1))) {
+                int patternOffset = location.lastIndexOf('/', glob.start()) + 1;
+                return expandGlob(
+                        tree,
+                        location.substring(0, patternOffset),
+                        location.substring(patternOffset),
+                        location.substring(patternOffset, glob.start()));
+            }
         }
-        if (Files.exists(path) || !glob.find()) {
-            return List.of(LocalFile.describeFile(path));
-        }
-        int patternOffset = location.lastIndexOf('/', glob.start()) + 1;
-        String pattern = location.substring(patternOffset);
-        int depth =
-                pattern.contains("**") ? Integer.MAX_VALUE : Path.of(pattern).getNameCount();
-        return walkDirectory(Path.of(location.substring(0, patternOffset)), depth, compileGlob(pattern));
+        return List.of(tree.describeFile(location));
     }
 
-    private static List<LocalFile> walkDirectory(Path directory, int depth, Predicate<String> filter)
-            throws IOException {
-        List<LocalFile> files = new ArrayList<>();
-        try (Stream<Path> paths = Files.walk(directory, depth, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path path : paths.toList()) {
-                if (!Files.isDirectory(path)
-                        && isSelected(directory.relativize(path).toString(), filter)) {
-                    files.add(LocalFile.describeFile(path));
-                }
+    private List<InputFile> expandDirectory(FileTree tree, String directory) throws IOException {
+        List<String> selectedPaths = new ArrayList<>();
+        List<String> omittedPaths = new ArrayList<>();
+        for (String path : tree.listFiles(directory, "", Integer.MAX_VALUE)) {
+            if (isVisible(path) && isVectorFile.test(path)) {
+                selectedPaths.add(path);
+            } else if (isVisible(path) || isVectorFile.test(path)) {
+                omittedPaths.add(path);
             }
+        }
+        List<InputFile> files = describeFiles(tree, directory, selectedPaths);
+        for (String path : omittedPaths) {
+            if (isVisible(path) && DataFiles.resemblesData(tree, directory + path)) {
+                throw new IOException(
+                        directory + path + ": appears to hold data, but the import of a directory does not read"
+                                + " files with its extension; convert or move it, or select the files by name or with a glob such as '"
+                                + directory + "**.csv'");
+            }
+        }
+        if (!omittedPaths.isEmpty()) {
+            messages.accept(directory + ": omitted files that are hidden or are not vector files ("
+                    + omittedPaths.size() + "): "
+                    + String.join(
+                            ", ",
+                            omittedPaths.stream().limit(MAX_LISTED_FILE_COUNT).toList())
+                    + (omittedPaths.size() > MAX_LISTED_FILE_COUNT ? ", ..." : ""));
         }
         return files;
     }
 
-    private List<S3Object> listObjects(String location) throws IOException {
-        S3Client client = createClient(location, s3Access);
-        String prefix = location.indexOf('/', S3Client.URL_PREFIX.length()) < 0 ? location + "/" : location;
-        Matcher glob = GLOB_CHARACTER.matcher(prefix);
-        if (glob.find(prefix.indexOf('/', S3Client.URL_PREFIX.length()))) {
-            String directory = prefix.substring(0, prefix.lastIndexOf('/', glob.start()) + 1);
-            return selectObjects(
-                    client.listObjects(prefix.substring(0, glob.start())),
-                    directory,
-                    compileGlob(prefix.substring(directory.length())));
-        }
-        List<S3Object> objects = client.listObjects(prefix);
-        for (S3Object object : objects) {
-            if (object.location().equals(prefix) && !prefix.endsWith("/")) {
-                return List.of(object);
-            }
-        }
-        return selectObjects(objects, prefix.endsWith("/") ? prefix : prefix + "/", isVectorFile);
-    }
-
-    private static List<S3Object> selectObjects(List<S3Object> objects, String directory, Predicate<String> filter) {
-        return objects.stream()
-                .filter(object -> object.location().startsWith(directory)
-                        && !object.location().endsWith("/")
-                        && isSelected(object.location().substring(directory.length()), filter))
+    private static List<InputFile> expandGlob(FileTree tree, String directory, String pattern, String namePrefix)
+            throws IOException {
+        int depth =
+                pattern.contains("**") ? Integer.MAX_VALUE : Path.of(pattern).getNameCount();
+        PathMatcher matcher = FileSystems.getDefault()
+                .getPathMatcher("glob:" + pattern.replaceAll("(?<!\\\\)" + LITERAL_BRACKET, "\\\\"));
+        List<String> paths = tree.listFiles(directory, namePrefix, depth).stream()
+                .filter(path -> isVisible(path) && matcher.matches(Path.of(path)))
                 .toList();
+        return describeFiles(tree, directory, paths);
     }
 
-    private static boolean isSelected(String relativePath, Predicate<String> filter) {
-        return !HIDDEN_PATH.matcher(relativePath).find() && filter.test(relativePath);
+    private static List<InputFile> describeFiles(FileTree tree, String directory, List<String> paths)
+            throws IOException {
+        List<InputFile> files = new ArrayList<>();
+        for (String path : paths) {
+            files.add(tree.describeFile(directory + path));
+        }
+        TableFormats.checkNotInTable(tree, files, paths);
+        return files;
     }
 
-    private static Predicate<String> compileGlob(String pattern) {
-        PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + pattern);
-        return relativePath -> matcher.matches(Path.of(relativePath));
+    private static boolean isVisible(String relativePath) {
+        return !HIDDEN_PATH.matcher(relativePath).find();
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.formats.VectorFormat;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 class InputLocationsTest {
     @TempDir
     Path directory;
+
+    private final List<String> messages = new ArrayList<>();
 
     @BeforeEach
     void createFiles() throws IOException {
@@ -83,7 +86,7 @@ class InputLocationsTest {
     private List<String> expandLocations(String... names) throws IOException {
         List<String> locations =
                 Arrays.stream(names).map(name -> directory + "/" + name).toList();
-        return new InputLocations(null, VectorFormat::isVectorFile)
+        return new InputLocations(null, VectorFormat::isVectorFile, messages::add)
                 .expandLocations(locations).stream()
                         .map(file -> directory
                                 .relativize(Path.of(file.getLocation()))

@@ -1,0 +1,143 @@
+package org.gngtree.formats;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.gngtree.formats.storage.InputFile;
+
+/**
+ * The first records of delimited text, with stripped fields.
+ *
+ * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
+ */
+record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQuotes) {
+    private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
+    private static final Pattern ANY_SEPARATOR = Pattern.compile("[\t;,|\"]");
+    private static final int SAMPLE_BYTES = 256 << 10;
+    private static final int SAMPLE_RECORD_COUNT = 100;
+    /** Makes the number of records with a value the first criterion of the score. */
+    private static final int RECORD_SCORE = 1000;
+
+    /** Uses the separator that keeps number lists whole, and then the one that yields the most numbers and the least text. */
+    static CsvSample readSample(InputFile input, ReadOptions options) throws IOException {
+        byte[] prefix;
+        try (InputStream stream = TextInput.openStream(input)) {
+            prefix = stream.readNBytes(SAMPLE_BYTES);
+        }
+        List<CsvSample> candidates = new ArrayList<>();
+        for (char separator : SEPARATORS) {
+            CsvSample sample = parseSample(prefix, separator, options);
+            // A comma is both the separator and the decimal mark only if numbers are quoted.
+            if (separator != ','
+                    || !Boolean.TRUE.equals(options.hasDecimalComma())
+                    || sample.hasField(field -> field.contains(",") && DecimalNumbers.isValue(field))) {
+                candidates.add(sample);
+            }
+        }
+        CsvSample best = selectBest(candidates);
+        if (best.findFirstValues() < best.records.size()) {
+            return best;
+        }
+        return candidates.stream()
+                .filter(sample -> !sample.hasInvalidQuotes)
+                .findFirst()
+                .orElseThrow(() -> new InvalidVectorFileException(input.getLocation(), 0, CsvRecords.INVALID_QUOTES));
+    }
+
+    /** Returns the index of the first record with a value below the leading comments, or the number of records. */
+    int findFirstValues() {
+        int rowIndex = findRecord(fields -> hasValue(fields) && !CsvRecords.startsWithCommentMark(fields));
+        if (rowIndex == records.size()) {
+            return findRecord(CsvSample::hasValue);
+        }
+        // A label can start with # too. Such a record has its values where the rows have theirs.
+        List<String> row = records.get(rowIndex);
+        boolean hasLeadingLabel = !DecimalNumbers.isValue(row.getFirst());
+        return findRecord(fields -> hasValue(fields)
+                && (!CsvRecords.startsWithCommentMark(fields)
+                        || (hasLeadingLabel && separator != ' ')
+                        || (fields.size() == row.size()
+                                && (hasLeadingLabel || !CsvRecords.isComment(fields, separator)))));
+    }
+
+    /** Returns record {@code index} as column names. NumPy writes its header as a comment. */
+    List<String> getNames(int index) {
+        return records.get(index).stream()
+                .filter(name -> separator != ' ' || !name.equals("#"))
+                .map(name -> name.replaceFirst("^# +", ""))
+                .toList();
+    }
+
+    /** Returns the names in a header without rows, whose separator no number reveals. */
+    List<String> splitAtAllSeparators() {
+        return records.stream()
+                .flatMap(List::stream)
+                .flatMap(ANY_SEPARATOR::splitAsStream)
+                .map(String::strip)
+                .toList();
+    }
+
+    private int findRecord(Predicate<List<String>> condition) {
+        return IntStream.range(0, records.size())
+                .filter(index -> condition.test(records.get(index)))
+                .findFirst()
+                .orElse(records.size());
+    }
+
+    private static boolean hasValue(List<String> fields) {
+        return fields.stream().anyMatch(DecimalNumbers::isValue);
+    }
+
+    private boolean hasField(Predicate<String> condition) {
+        return records.stream().flatMap(List::stream).anyMatch(condition);
+    }
+
+    /** Of equally good candidates, returns the first. */
+    private static CsvSample selectBest(List<CsvSample> candidates) {
+        List<CsvSample> withLists =
+                candidates.stream().filter(CsvSample::hasListColumn).toList();
+        List<CsvSample> finalists = withLists.isEmpty() ? candidates : withLists;
+        List<Long> scores = finalists.stream().map(CsvSample::computeScore).toList();
+        return finalists.get(scores.indexOf(Collections.max(scores)));
+    }
+
+    /** A space would also cut a list out of a text such as "see [1]". */
+    private boolean hasListColumn() {
+        return separator != ' ' && hasField(DecimalNumbers::isList);
+    }
+
+    private long computeScore() {
+        long score = 0;
+        for (List<String> fields : records) {
+            long valueCount = fields.stream().filter(DecimalNumbers::isValue).count();
+            long textCount = fields.stream().filter(field -> !field.isEmpty()).count() - valueCount;
+            if (valueCount > 0 && !(separator == ' ' && CsvRecords.isComment(fields, separator))) {
+                // A space also splits titles and labels, so its text fields weigh more.
+                score += 2 * valueCount - textCount * (separator == ' ' ? 4 : 1) + RECORD_SCORE;
+            }
+        }
+        return score;
+    }
+
+    private static CsvSample parseSample(byte[] prefix, char separator, ReadOptions options) throws IOException {
+        List<List<String>> sample = new ArrayList<>();
+        try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
+            for (List<String> fields = records.readRecord();
+                    !fields.isEmpty() && sample.size() < SAMPLE_RECORD_COUNT;
+                    fields = records.readRecord()) {
+                sample.add(fields.stream().map(CsvRecords::stripField).toList());
+            }
+        } catch (CsvParseException exception) {
+            // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
+            return new CsvSample(separator, sample, true);
+        }
+        return new CsvSample(separator, sample, false);
+    }
+}

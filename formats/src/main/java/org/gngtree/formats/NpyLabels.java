@@ -1,0 +1,70 @@
+package org.gngtree.formats;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** A one-dimensional NumPy array of integers, Unicode strings or UTF-8 byte strings. */
+final class NpyLabels {
+    private final BinaryFile file;
+    private final long dataOffset;
+    private final NpyHeader.DataType type;
+    private final ByteBuffer element;
+
+    NpyLabels(BinaryFile file, String name, long rowCount) throws IOException {
+        this.file = file;
+        NpyHeader header = NpyHeader.readHeader(file);
+        String requirement = "the label array '" + name + "' must have the shape (" + rowCount
+                + ",) and a string or integer dtype (convert objects with astype(str))";
+        if (!header.parseShape().equals(List.of(rowCount))) {
+            throw header.createError(requirement);
+        }
+        dataOffset = header.dataOffset();
+        type = header.parseDataType()
+                .filter(candidate -> "USiu".indexOf(candidate.kind()) >= 0)
+                .orElseThrow(() -> header.createError(requirement));
+        element = ByteBuffer.allocate(type.size() * (type.kind() == 'U' ? Integer.BYTES : 1));
+    }
+
+    /** Adds the labels of {@code count} rows to {@code labels}. */
+    void readLabels(long firstRow, int count, List<String> labels) throws IOException {
+        for (long row = firstRow; row < firstRow + count; row++) {
+            file.readBytes(dataOffset + row * element.capacity(), element, element.capacity(), row);
+            try {
+                labels.add(decodeElement());
+            } catch (CharacterCodingException exception) {
+                throw new InvalidVectorFileException(file.getLocation(), row, "has a label that is not valid UTF-8");
+            }
+        }
+    }
+
+    private String decodeElement() throws CharacterCodingException {
+        boolean isBigEndian = type.byteOrder().equals(ByteOrder.BIG_ENDIAN);
+        return switch (type.kind()) {
+            case 'U' -> decodeString(isBigEndian ? StandardCharsets.UTF_32BE : StandardCharsets.UTF_32LE);
+            case 'S' -> decodeString(StandardCharsets.UTF_8);
+            default -> {
+                byte[] bytes = new byte[element.capacity()];
+                for (int index = 0; index < bytes.length; index++) {
+                    bytes[isBigEndian ? index : bytes.length - 1 - index] = element.get();
+                }
+                yield (type.kind() == 'i' ? new BigInteger(bytes) : new BigInteger(1, bytes)).toString();
+            }
+        };
+    }
+
+    /** NumPy pads strings with null characters. */
+    private String decodeString(Charset charset) throws CharacterCodingException {
+        String text = charset.newDecoder().decode(element).toString();
+        int length = text.length();
+        while (length > 0 && text.charAt(length - 1) == 0) {
+            length--;
+        }
+        return text.substring(0, length);
+    }
+}

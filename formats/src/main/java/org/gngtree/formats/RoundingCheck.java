@@ -1,0 +1,125 @@
+package org.gngtree.formats;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+
+/**
+ * Refuses an axis whose distinct values collapse when they are rounded to float32, as those of a Unix timestamp do.
+ *
+ * <p>Any large set of float64 values has some that round to the same float32, so one collision is no evidence. A batch
+ * of rows is refused if, on one axis, two integers collide, four values collide across a difference of at least 1, or an
+ * eighth of the values collide across a significant difference. Most axes are cleared by their minimum and maximum;
+ * the others take one hash table lookup per value.
+ */
+final class RoundingCheck {
+    private static final int MAX_BATCH_ROW_COUNT = 1024;
+    private static final int MAX_BATCH_VALUE_COUNT = 1 << 18;
+
+    private static final int TABLE_BITS = 12;
+    private static final int HASH_MULTIPLIER = 0x9E3779B9;
+    private static final int ROWS_PER_COLLISION_LIMIT = 8;
+    private static final int UNIT_COLLISION_LIMIT = 4;
+
+    /** Differences below both bounds are insignificant, like those of an activation that saturates at 1. */
+    private static final double SIGNIFICANT_RANGE_FRACTION = 0x1p-20;
+
+    private static final double SIGNIFICANT_DIFFERENCE = 0x1p-10;
+
+    /** A smaller relative difference, as of 0.1 + 0.2 and 0.3, is an error of float64 arithmetic. */
+    private static final double FLOAT64_NOISE = 0x1p-46;
+
+    private final String location;
+    private final float[] minimums;
+    private final float[] maximums;
+
+    /** Open addressing from a float32 value to the first exact value that rounded to it. NaN marks a free slot. */
+    private final double[] table = new double[1 << TABLE_BITS];
+
+    RoundingCheck(String location, int dimension) {
+        this.location = location;
+        minimums = new float[dimension];
+        maximums = new float[dimension];
+    }
+
+    /** Returns the number of consecutive rows that are compared with each other: 1,024, or fewer above dimension 256. */
+    static int getBatchRowCount(int dimension) {
+        return Math.min(MAX_BATCH_ROW_COUNT, MAX_BATCH_VALUE_COUNT / dimension);
+    }
+
+    /** Checks up to {@link #getBatchRowCount} finite rows, which start at row {@code firstRow} of the file. */
+    void checkRows(RowBatch batch, long firstRow, int rowCount) throws InvalidVectorFileException {
+        Arrays.fill(minimums, Float.POSITIVE_INFINITY);
+        Arrays.fill(maximums, Float.NEGATIVE_INFINITY);
+        for (int row = 0; row < rowCount; row++) {
+            extendBounds(batch.values(), batch.offset() + row * minimums.length);
+        }
+        for (int axis = 0; axis < minimums.length; axis++) {
+            double range = (double) maximums[axis] - minimums[axis];
+            double minDifference = Math.min(range * SIGNIFICANT_RANGE_FRACTION, SIGNIFICANT_DIFFERENCE);
+            if (Math.ulp(Math.max(-minimums[axis], maximums[axis])) > minDifference) {
+                checkAxis(batch, firstRow, rowCount, axis, minDifference);
+            }
+        }
+    }
+
+    private void extendBounds(float[] values, int offset) {
+        for (int axis = 0; axis < minimums.length; axis++) {
+            float value = values[offset + axis];
+            if (value < minimums[axis]) {
+                minimums[axis] = value;
+            }
+            if (value > maximums[axis]) {
+                maximums[axis] = value;
+            }
+        }
+    }
+
+    private void checkAxis(RowBatch batch, long firstRow, int rowCount, int axis, double minDifference)
+            throws InvalidVectorFileException {
+        Arrays.fill(table, Double.NaN);
+        int collisionCount = 0;
+        int unitCollisionCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            double value = batch.getExactValue(row, axis);
+            double earlier = internValue(value);
+            double difference = Math.abs(value - earlier);
+            if (difference >= 1 || difference > Math.max(minDifference, Math.abs(value) * FLOAT64_NOISE)) {
+                collisionCount++;
+                unitCollisionCount += difference >= 1 ? 1 : 0;
+                if ((isExactInteger(value) && isExactInteger(earlier))
+                        || unitCollisionCount == UNIT_COLLISION_LIMIT
+                        || collisionCount * ROWS_PER_COLLISION_LIMIT >= rowCount) {
+                    throw new InvalidVectorFileException(
+                            location,
+                            firstRow + row,
+                            "has " + formatValue(value) + " on axis " + axis
+                                    + " (both count from 0), which float32 cannot distinguish from "
+                                    + formatValue(earlier)
+                                    + " in an earlier row; subtract an offset from the axis, or pass"
+                                    + " --allow-rounding to store such values as equal");
+                }
+            }
+        }
+    }
+
+    /** Returns the first value of the axis that has the same float32 as {@code value}. */
+    private double internValue(double value) {
+        int slot = (Float.floatToRawIntBits((float) value) * HASH_MULTIPLIER) >>> (Integer.SIZE - TABLE_BITS);
+        for (; !Double.isNaN(table[slot]); slot = (slot + 1) % table.length) {
+            if ((float) table[slot] == (float) value) {
+                return table[slot];
+            }
+        }
+        table[slot] = value;
+        return value;
+    }
+
+    /** From 2^53 on, every float64 is an integer, whatever it was computed from. */
+    private static boolean isExactInteger(double value) {
+        return value == Math.rint(value) && Math.abs(value) < 0x1p53;
+    }
+
+    private static String formatValue(double value) {
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+    }
+}

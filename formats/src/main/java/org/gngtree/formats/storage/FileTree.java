@@ -1,0 +1,19 @@
+package org.gngtree.formats.storage;
+
+import java.io.IOException;
+import java.util.List;
+
+/** The local file system or an S3 endpoint. The location of a directory is empty or ends with a slash. */
+interface FileTree {
+    boolean isFile(String location) throws IOException;
+
+    boolean isDirectory(String directory) throws IOException;
+
+    /**
+     * Returns the sorted paths, relative to {@code directory}, of at least the files that start with {@code namePrefix}
+     * and are at most {@code depth} levels below it.
+     */
+    List<String> listFiles(String directory, String namePrefix, int depth) throws IOException;
+
+    InputFile describeFile(String location) throws IOException;
+}

@@ -1,0 +1,41 @@
+package org.gngtree.formats.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The local file system. Symbolic links are followed. */
+final class LocalFileTree implements FileTree {
+    @Override
+    public boolean isFile(String location) {
+        return Files.isRegularFile(Path.of(location));
+    }
+
+    @Override
+    public boolean isDirectory(String directory) {
+        return Files.isDirectory(Path.of(directory));
+    }
+
+    @Override
+    public List<String> listFiles(String directory, String namePrefix, int depth) throws IOException {
+        Path root = Path.of(directory);
+        try (Stream<Path> paths = Files.walk(root, depth, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .map(path -> root.relativize(path).toString())
+                    .sorted()
+                    .toList();
+        } catch (UncheckedIOException exception) {
+            throw Objects.requireNonNull(exception.getCause());
+        }
+    }
+
+    @Override
+    public InputFile describeFile(String location) throws IOException {
+        return LocalFile.describeFile(Path.of(location));
+    }
+}
