@@ -2,11 +2,16 @@ package org.gngtree.cluster.build;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.build.publish.FinishedShards;
+import org.gngtree.cluster.build.publish.ShardResult;
+import org.gngtree.cluster.build.publish.VersionPublisher;
+import org.gngtree.cluster.build.train.UpperTreeGrower;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.ProgressReporter;
+import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
@@ -48,9 +53,11 @@ final class BuildRun {
         this.workspace = workspace;
         this.job = job;
         this.progress = progress;
-        this.grower = new UpperTreeGrower(services, leadership, workspace, job, progress);
+        this.grower =
+                new UpperTreeGrower(services.levelTrainer, services.checkpoints, leadership, workspace, job, progress);
         this.shards = new FinishedShards(node, services.replicator);
-        this.publisher = new VersionPublisher(services, leadership, job.key(), shards);
+        this.publisher = new VersionPublisher(
+                node, services.store, services.replicator, services.versionLoader, leadership, job.key(), shards);
     }
 
     void advanceToCommit() {
@@ -66,7 +73,7 @@ final class BuildRun {
         workspace.getValues().publishPlan(tree, plan);
         if (inputChecksum == null) {
             progress.advanceTo(BuildPhase.PARTITION, 0);
-            inputChecksum = sortPartitions(tree, plan);
+            inputChecksum = services.shuffle.sortPartitions(workspace, job, tree, plan);
         }
         for (boolean isPublished = false; !isPublished; ) {
             buildMissingShards(tree, plan);
@@ -75,32 +82,6 @@ final class BuildRun {
                 isPublished = publisher.tryPublishVersion(tree, inputChecksum);
             }
         }
-    }
-
-    /**
-     * Sorts all partitions by shard, and returns the input's checksum. No pull starts earlier, because hundreds of waiting
-     * calls delay the slowest sort; see journal/stragglers.md.
-     */
-    private InputChecksum sortPartitions(UpperTree tree, ShardPlan plan) {
-        if (plan.getShardCount() == 0) {
-            return InputChecksum.EMPTY;
-        }
-        List<String> pushTargets = isPushed() ? planBuilders(plan) : List.of();
-        return services.reduceTree.reduceAll(
-                workspace, job, new PartitionTask.SortByShard(tree.getLevels().size(), pushTargets));
-    }
-
-    private boolean isPushed() {
-        return workspace.getPlan().shuffle() == ExecutionPlan.Shuffle.PUSH;
-    }
-
-    /** Returns the worker to which the dispatcher will give each shard. */
-    private List<String> planBuilders(ShardPlan plan) {
-        List<Integer> indexes = IntStream.range(0, plan.getShardCount()).boxed().toList();
-        return indexes.stream()
-                .map(TaskDispatcher.assignTasks(
-                        indexes, plan::getRowCount, node.peers().listAvailableWorkers())::get)
-                .toList();
     }
 
     private Build getBuild() {
@@ -121,9 +102,9 @@ final class BuildRun {
             return;
         }
         reportShardProgress(plan);
-        TaskDispatcher<ShardBuilder.Result> dispatcher = new TaskDispatcher<>(
+        TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
-                /* allowsStealing= */ !isPushed(),
+                /* allowsStealing= */ !services.shuffle.fixesBuilders(workspace),
                 (worker, index) -> services.shardBuilder.requestShard(worker, job, tree, plan, index, null),
                 (index, result) -> {
                     shards.addShard(index, result);

@@ -1,6 +1,10 @@
 package org.gngtree.cluster.build;
 
-import java.util.concurrent.Semaphore;
+import org.gngtree.cluster.build.publish.ShardBuilder;
+import org.gngtree.cluster.build.shuffle.Shuffle;
+import org.gngtree.cluster.build.train.CheckpointStore;
+import org.gngtree.cluster.build.train.LevelTrainer;
+import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
@@ -14,12 +18,12 @@ import org.gngtree.cluster.storage.ManifestCache;
 public final class BuildServices {
     final NodeContext node;
     final BlobStore store;
-    final BlobTransfer transfer;
     final BlobReplicator replicator;
     final ManifestCache manifests;
     final VersionLoader versionLoader;
     final Workspaces workspaces;
-    final ReduceTree reduceTree;
+    final Shuffle shuffle;
+    final CheckpointStore checkpoints;
     final LevelTrainer levelTrainer;
     final ShardBuilder shardBuilder;
     final BuildRecorder recorder;
@@ -38,20 +42,14 @@ public final class BuildServices {
         this.profiler = profiler;
         this.node = node;
         this.store = store;
-        this.transfer = transfer;
         this.replicator = replicator;
         this.manifests = manifests;
         this.versionLoader = versionLoader;
         workspaces = new Workspaces(node, store);
-        workspaces.registerHandler(
-                SharedValues.READ_PIECE,
-                (workspace, request) -> workspace.getValues().readPiece(request));
-        Semaphore memoryPermits = new Semaphore(node.getTaskSlotCount(), true);
-        RowExchange rowExchange = new RowExchange(node, workspaces);
-        reduceTree = new ReduceTree(node, workspaces, recorder);
-        levelTrainer = new LevelTrainer(node, workspaces, reduceTree, rowExchange, memoryPermits, recorder);
-        shardBuilder =
-                new ShardBuilder(node, workspaces, replicator, rowExchange, memoryPermits, recorder, versionLoader);
+        shuffle = new Shuffle(node, store, workspaces, recorder);
+        levelTrainer = new LevelTrainer(node, workspaces, shuffle, recorder);
+        checkpoints = new CheckpointStore(node.scheduler(), store, transfer, replicator);
+        shardBuilder = new ShardBuilder(node, workspaces, store, replicator, shuffle, recorder, versionLoader);
     }
 
     /** Frees the memory and the scratch files of builds that have ended. */

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build;
 
 import java.util.List;
+import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;

@@ -31,7 +31,9 @@ public enum MemoryPool {
     BACKGROUND_SEARCHES(1.0 / 8, 64),
     /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
     TRANSFERS(1.0 / 16, 16),
-    /** Labels, samples and resident rows of builds, which can be recomputed. */
+    /** Partitions that a worker sorts for the shuffle. */
+    SORTS(1.0 / 8, 0),
+    /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),
     /** Open shards. */
     SHARD_CACHE(3.0 / 7, 0);
@@ -45,7 +47,7 @@ public enum MemoryPool {
     /** A build keeps its input on the heap if a worker's even share of it is at most this. */
     public static final double RESIDENT_INPUT_FRACTION = 1.0 / 6;
 
-    /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for labels and samples. */
+    /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for tree node ids and samples. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
     /** Partially received messages, per transport lane. */

@@ -4,18 +4,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.Level;
-import org.gngtree.core.tree.PartitionedBlock;
 
 /**
- * Makes passes over the input. Input that fits in memory is read once and stays partitioned. Larger input is read again
- * for every pass, one batch of blocks at a time, and is partitioned again, so memory does not grow with the input.
+ * Makes passes over the input. Input that fits in memory is read once and stays assigned. Larger input is read again
+ * for every pass, one batch of blocks at a time, and is assigned again, so memory does not grow with the input.
  */
 final class InputScanner {
     private final RowSource source;
     private final BuildLimits limits;
     private final TaskPool pool;
-    private final List<PartitionedBlock> batch = new ArrayList<>();
+    private final List<AssignedRows> batch = new ArrayList<>();
+    private int appliedLevelCount;
     private long readNanos;
 
     InputScanner(RowSource source, BuildLimits limits, TaskPool pool) {
@@ -34,12 +35,12 @@ final class InputScanner {
         return readNanos;
     }
 
-    /** Passes all blocks to {@code consumer}, partitioned by {@code levels}. */
+    /** Passes all blocks to {@code consumer}, assigned by {@code levels}. */
     void scanBatches(List<Level> levels, BatchConsumer consumer) throws IOException {
         if (batch.isEmpty()) {
             readNanos -= System.nanoTime();
             source.readBlocks(limits.blockRowCount(), block -> {
-                batch.add(new PartitionedBlock(block));
+                batch.add(AssignedRows.createAtRoot(block));
                 if (!isResident() && (batch.size() + 1L) * limits.blockRowCount() > limits.residentRowCount()) {
                     readNanos += System.nanoTime();
                     consumeBatch(levels, consumer);
@@ -53,11 +54,13 @@ final class InputScanner {
 
     private void consumeBatch(List<Level> levels, BatchConsumer consumer) throws IOException {
         pool.mapAll(batch, block -> {
-            block.applyLevels(levels);
+            block.applyLevels(levels.subList(appliedLevelCount, levels.size()));
             return block;
         });
         consumer.acceptBatch(List.copyOf(batch));
-        if (!isResident()) {
+        if (isResident()) {
+            appliedLevelCount = levels.size();
+        } else {
             batch.clear();
         }
     }
@@ -65,6 +68,6 @@ final class InputScanner {
     /** Receives the blocks that are in memory together. */
     @FunctionalInterface
     interface BatchConsumer {
-        void acceptBatch(List<PartitionedBlock> blocks) throws IOException;
+        void acceptBatch(List<AssignedRows> blocks) throws IOException;
     }
 }

@@ -1,10 +1,9 @@
 package org.gngtree.core.local;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,12 +14,15 @@ import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.ShardPlan;
-import org.gngtree.core.tree.PartitionedBlock;
+import org.gngtree.core.shuffle.RowSegments;
+import org.gngtree.core.shuffle.ShardMap;
+import org.gngtree.core.shuffle.SortedRows;
+import org.gngtree.core.tree.GroupedRows;
 import org.gngtree.core.tree.UpperTree;
 
 /**
  * Collects the rows of each shard's subtrees from one pass over the input. Resident input stays in its blocks. Other input is
- * appended to one temporary file per shard: per batch and subtree, an int32 size and an encoded {@link RowBlock}.
+ * appended to one temporary file per shard, as {@link RowSegments}.
  */
 final class ShardRowStore {
 
@@ -30,7 +32,7 @@ final class ShardRowStore {
 
     private final ThreadBuffers buffers;
 
-    private List<PartitionedBlock> residentRows = List.of();
+    private List<GroupedRows> residentRows = List.of();
     private long spillNanos;
 
     ShardRowStore(UpperTree tree, ShardPlan plan, Path directory, ThreadBuffers buffers) {
@@ -52,38 +54,26 @@ final class ShardRowStore {
     void addInput(InputScanner input, TaskPool pool) throws IOException {
         input.scanBatches(tree.getLevels(), batch -> {
             if (input.isResident()) {
-                residentRows = batch;
-                return;
+                residentRows = pool.mapAll(batch, block -> block.groupByNode(tree.getTreeNodeCount()));
+            } else if (!batch.isEmpty()) {
+                long startNanos = System.nanoTime();
+                SortedRows rows = new SortedRows(batch, ShardMap.fromPlan(tree, plan));
+                pool.mapAll(getShards(), shard -> spillShard(rows.createView(), batch.size(), shard));
+                spillNanos += System.nanoTime() - startNanos;
             }
-            long startNanos = System.nanoTime();
-            pool.mapAll(getShards(), shard -> spillShard(batch, shard));
-            spillNanos += System.nanoTime() - startNanos;
         });
     }
 
-    private Path spillShard(List<PartitionedBlock> batch, int shard) throws IOException {
+    private Path spillShard(SortedRows rows, int blockCount, int shard) throws IOException {
         Path path = getSpillPath(shard);
-        try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(
-                Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)))) {
-            for (int treeNodeId : plan.getTreeNodeIds(shard)) {
-                RowBlock rows = copySubtreeRows(batch, treeNodeId);
-                output.writeInt(rows.getSerializedSize());
-                output.write(Buffers.encode(rows.getSerializedSize(), rows::writeTo));
+        try (OutputStream output = new BufferedOutputStream(
+                Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
+            for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+                ByteBuffer segment = rows.encodeSegment(SortedRows.getSegmentIndex(shard, blockIndex, blockCount));
+                output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
             }
         }
         return path;
-    }
-
-    private RowBlock copySubtreeRows(List<PartitionedBlock> blocks, int treeNodeId) {
-        int rowCount = 0;
-        for (PartitionedBlock block : blocks) {
-            rowCount += block.countRows(treeNodeId);
-        }
-        RowBlock rows = buffers.getEmptyBlock(rowCount);
-        for (PartitionedBlock block : blocks) {
-            block.appendRows(treeNodeId, rows);
-        }
-        return rows;
     }
 
     /**
@@ -94,22 +84,14 @@ final class ShardRowStore {
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
         Path path = getSpillPath(shard);
         if (!Files.exists(path)) {
-            return index -> copySubtreeRows(residentRows, treeNodeIds[index]);
+            return index -> buffers.gatherRows(residentRows, treeNodeIds[index]);
         }
         List<RowBlock> subtrees = Arrays.stream(treeNodeIds)
                 .mapToObj(treeNodeId -> new RowBlock(
                         tree.getDimension(),
                         Math.toIntExact(tree.getSpec(treeNodeId).rowCount())))
                 .toList();
-        long remainingBytes = Files.size(path);
-        try (DataInputStream input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
-            for (int index = 0; remainingBytes > 0; index = (index + 1) % subtrees.size()) {
-                byte[] bytes = new byte[input.readInt()];
-                input.readFully(bytes);
-                subtrees.get(index).addRowsFrom(Buffers.wrap(bytes));
-                remainingBytes -= Integer.BYTES + bytes.length;
-            }
-        }
+        new RowSegments.Collector(treeNodeIds, subtrees).addSegments(Buffers.wrap(Files.readAllBytes(path)));
         Files.delete(path);
         return subtrees::get;
     }

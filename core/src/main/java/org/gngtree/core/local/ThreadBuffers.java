@@ -1,8 +1,10 @@
 package org.gngtree.core.local;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.tree.GroupedRows;
 
 /** One reusable row block per thread. Unlike a new block it takes no page faults, no zeroing and few cache misses. */
 final class ThreadBuffers {
@@ -13,14 +15,21 @@ final class ThreadBuffers {
         this.dimension = dimension;
     }
 
-    /** Returns an empty block with space for {@code rowCount} rows. The calling thread's next call invalidates it. */
-    RowBlock getEmptyBlock(int rowCount) {
+    /** Returns the rows of {@code treeNodeId} in all {@code sources}. The calling thread's next call overwrites them. */
+    RowBlock gatherRows(List<GroupedRows> sources, int treeNodeId) {
+        int rowCount = 0;
+        for (GroupedRows source : sources) {
+            rowCount += source.countRows(treeNodeId);
+        }
         RowBlock block = blocks.get(Thread.currentThread());
         if (block == null || block.getIds().length < rowCount) {
             block = new RowBlock(dimension, rowCount + rowCount / 2);
             blocks.put(Thread.currentThread(), block);
         }
         block.clear();
+        for (GroupedRows source : sources) {
+            source.appendRows(treeNodeId, block);
+        }
         return block;
     }
 }

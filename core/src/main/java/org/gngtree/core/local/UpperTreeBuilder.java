@@ -2,17 +2,22 @@ package org.gngtree.core.local;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.tree.ChildStatistics;
+import org.gngtree.core.tree.GroupedRows;
 import org.gngtree.core.tree.Level;
-import org.gngtree.core.tree.PartitionedBlock;
+import org.gngtree.core.tree.OpenNodes;
+import org.gngtree.core.tree.SampleSelectors;
 import org.gngtree.core.tree.UpperTree;
 
 /** Grows the upper tree of a local build. A level takes one pass to gather samples and one to assign and count rows. */
@@ -40,43 +45,56 @@ final class UpperTreeBuilder {
 
     /** Takes more than one pass only if the samples of the level exceed their share of memory. */
     private List<Splitter> trainOpenNodes(UpperTree tree) throws IOException {
+        OpenNodes open = OpenNodes.fromTree(tree);
         List<Splitter> splitters = new ArrayList<>();
-        List<Sample> samples = new ArrayList<>();
-        long sampleRowCount = 0;
-        for (int treeNodeId : tree.getOpenNodeIds()) {
-            SampleSelector selector = SampleSelector.of(tree.getParameters(), tree.getSpec(treeNodeId));
-            sampleRowCount += selector.getExpectedRowCount();
-            if (sampleRowCount > limits.sampleRowCount() && !samples.isEmpty()) {
-                splitters.addAll(trainSamples(tree, samples));
-                samples.clear();
-                sampleRowCount = selector.getExpectedRowCount();
+        for (int start = 0, end = 1; start < open.specs().size(); start = end++) {
+            long rowCount = estimateSampleCapacity(tree, open.specs().get(start));
+            for (; end < open.specs().size(); end++) {
+                rowCount += estimateSampleCapacity(tree, open.specs().get(end));
+                if (rowCount > limits.sampleRowCount()) {
+                    break;
+                }
             }
-            samples.add(new Sample(treeNodeId, selector));
+            splitters.addAll(trainNodes(
+                    tree,
+                    new OpenNodes(
+                            Arrays.copyOfRange(open.treeNodeIds(), start, end),
+                            open.specs().subList(start, end))));
         }
-        splitters.addAll(trainSamples(tree, samples));
         return splitters;
     }
 
-    private List<Splitter> trainSamples(UpperTree tree, List<Sample> samples) throws IOException {
-        List<Splitter> splitters = new ArrayList<>();
+    private List<Splitter> trainNodes(UpperTree tree, OpenNodes nodes) throws IOException {
+        SampleSelectors selectors = SampleSelectors.selectSamples(tree.getParameters(), nodes);
+        List<Integer> treeNodeIds = Arrays.stream(nodes.treeNodeIds()).boxed().toList();
         if (input.isResident()) {
+            List<GroupedRows> samples = new ArrayList<>();
             input.scanBatches(
                     tree.getLevels(),
-                    blocks -> splitters.addAll(pool.mapAll(
-                            samples,
-                            sample -> sample.train(
-                                    tree,
-                                    sample.appendRows(blocks, buffers.getEmptyBlock(sample.estimateCapacity()))))));
-            return splitters;
+                    blocks -> samples.addAll(pool.mapAll(blocks, block -> block.groupSamples(selectors))));
+            return pool.mapAll(
+                    treeNodeIds,
+                    id -> GngState.train(tree.getParameters(), tree.getSpec(id), buffers.gatherRows(samples, id)));
         }
-        List<RowBlock> copiedRows = samples.stream()
-                .map(sample -> new RowBlock(tree.getDimension(), sample.estimateCapacity()))
-                .toList();
-        List<Integer> indexes = IntStream.range(0, samples.size()).boxed().toList();
-        input.scanBatches(
-                tree.getLevels(),
-                blocks -> pool.mapAll(indexes, index -> samples.get(index).appendRows(blocks, copiedRows.get(index))));
-        return pool.mapAll(indexes, index -> samples.get(index).train(tree, copiedRows.get(index)));
+        Map<Integer, RowBlock> copiedRows = new HashMap<>();
+        treeNodeIds.forEach(id ->
+                copiedRows.put(id, new RowBlock(tree.getDimension(), estimateSampleCapacity(tree, tree.getSpec(id)))));
+        input.scanBatches(tree.getLevels(), blocks -> {
+            List<GroupedRows> samples = pool.mapAll(blocks, block -> block.groupSamples(selectors));
+            pool.mapAll(List.copyOf(copiedRows.entrySet()), entry -> {
+                samples.forEach(sample -> sample.appendRows(entry.getKey(), entry.getValue()));
+                return entry;
+            });
+        });
+        return pool.mapAll(
+                treeNodeIds,
+                id -> GngState.train(
+                        tree.getParameters(), tree.getSpec(id), Objects.requireNonNull(copiedRows.get(id))));
+    }
+
+    /** The margin is several standard deviations of the sample size, so a block rarely grows. */
+    private static int estimateSampleCapacity(UpperTree tree, NodeSpec spec) {
+        return (int) (SampleSelector.of(tree.getParameters(), spec).getExpectedRowCount() * 17 / 16);
     }
 
     private ChildStatistics countChildren(UpperTree tree, Level level) throws IOException {
@@ -86,27 +104,10 @@ final class UpperTreeBuilder {
         input.scanBatches(
                 levels,
                 blocks -> pool.mapAll(blocks, block -> {
-                    total.accumulateAndGet(block.countChildren(level), ChildStatistics::merge);
+                    total.accumulateAndGet(
+                            level.countChildren(block.rows().getIds()[0], block.treeNodeIds()), ChildStatistics::merge);
                     return block;
                 }));
         return Objects.requireNonNull(total.get());
-    }
-
-    private record Sample(int treeNodeId, SampleSelector selector) {
-        /** The margin is several standard deviations of the sample size, so a block rarely grows. */
-        int estimateCapacity() {
-            return (int) (selector.getExpectedRowCount() * 17 / 16);
-        }
-
-        RowBlock appendRows(List<PartitionedBlock> blocks, RowBlock destination) {
-            for (PartitionedBlock block : blocks) {
-                block.appendSample(treeNodeId, selector, destination);
-            }
-            return destination;
-        }
-
-        Splitter train(UpperTree tree, RowBlock rows) {
-            return GngState.train(tree.getParameters(), tree.getSpec(treeNodeId), rows);
-        }
     }
 }

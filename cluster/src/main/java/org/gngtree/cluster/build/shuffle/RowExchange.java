@@ -1,0 +1,152 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.build.workspace.Workspaces;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.shuffle.RowSegments;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves assigned rows from all partitions to the worker that asks for them: the training samples of some tree nodes,
+ * or all rows of one shard. The receiver pulls, with one call per worker, and fails over between chunk replicas.
+ *
+ * <p>A reply holds the number of partitions that it covers, followed by their {@link RowSegments}. It covers a prefix
+ * of the requested partitions, which bounds its size.
+ */
+final class RowExchange {
+    private static final String VERB = "pull";
+
+    /** Hedging a shard's pull makes the other replicas sort whole partitions, which delays every other pull from them. */
+    private static final HedgePolicy SHARD_POLICY = new HedgePolicy(Duration.ofSeconds(8), 8, Duration.ofMinutes(2));
+
+    /** No pull is hedged for this long after a source was seen sorting, or one failover would cause the next. */
+    private static final Duration SORTING_WINDOW = Duration.ofSeconds(12);
+
+    /** A pull keeps about this many transfers in flight, in at least as many and at most {@link #MAX_CALL_COUNT} calls. */
+    private static final int TRANSFERS_IN_FLIGHT = 6;
+
+    private static final int MAX_CALL_COUNT = 128;
+
+    private final NodeContext node;
+    private final BlobStore store;
+
+    RowExchange(NodeContext node, BlobStore store, Workspaces workspaces) {
+        this.node = node;
+        this.store = store;
+        workspaces.registerHandler(
+                PullKind.SAMPLE.defineMethod(VERB),
+                (workspace, request) -> SampleReplies.createReply(
+                        node, workspace, request.job(), request.levelCount(), request.partitions(), request.keys()));
+        workspaces.registerHandler(
+                PullKind.SHARD.defineMethod(VERB),
+                (workspace, request) -> getStore(workspace)
+                        .readShard(request.job(), request.levelCount(), request.partitions(), request.keys()[0]));
+    }
+
+    /** Returns the sorted rows that this worker serves. */
+    ShuffleStore getStore(Workspace workspace) {
+        return workspace.getStageState(ShuffleStore.class, () -> new ShuffleStore(node, store, workspace));
+    }
+
+    void pullFromSources(Workspace workspace, PullKind kind, PullRequest request, Consumer<ByteBuffer> sink) {
+        HedgePolicy hedgePolicy = kind == PullKind.SHARD ? SHARD_POLICY : HedgePolicy.BUILD;
+        pullRows(
+                workspace,
+                kind,
+                new Route(kind.defineMethod(VERB), hedgePolicy, UnaryOperator.identity()),
+                request,
+                sink);
+    }
+
+    private int getCallLimit(Workspace workspace, PullKind kind) {
+        if (kind == PullKind.SAMPLE) {
+            return MAX_CALL_COUNT;
+        }
+        long replyBytes = Math.ceilDiv(
+                workspace.getInput().getShardBytes(),
+                node.getCatalog().members().size());
+        long callCount = (long) TRANSFERS_IN_FLIGHT * node.settings().transferBytes() / replyBytes;
+        return Math.clamp(callCount, TRANSFERS_IN_FLIGHT, MAX_CALL_COUNT);
+    }
+
+    void pullRows(Workspace workspace, PullKind kind, Route route, PullRequest request, Consumer<ByteBuffer> sink) {
+        new Scatter<Integer, List<ByteBuffer>>(
+                        node.scheduler(),
+                        route.hedgePolicy(),
+                        index -> route.targetFunction()
+                                .apply(workspace.getInput().orderReplicas(node, index)),
+                        (worker, partitions) -> pullFromWorker(workspace, worker, route.method(), request, partitions))
+                .limitConcurrency(getCallLimit(workspace, kind))
+                .limitHedging(() -> !hasSeenSortingSource(workspace))
+                .reportStragglersTo(node.catalogClient()::reportStraggler)
+                .streamReplies(
+                        request.partitions(),
+                        replies -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+                            // On a virtual thread, this copy would delay the queries that share its carrier.
+                            replies.forEach(sink);
+                            return true;
+                        }));
+    }
+
+    /** Returns the replies of {@code worker} that together cover {@code partitions}. */
+    private List<ByteBuffer> pullFromWorker(
+            Workspace workspace,
+            String worker,
+            RpcMethod<PullRequest, ByteBuffer> method,
+            PullRequest request,
+            List<Integer> partitions) {
+        List<ByteBuffer> replies = new ArrayList<>();
+        for (List<Integer> remaining = partitions; !remaining.isEmpty(); ) {
+            ByteBuffer reply = node.peers().callNode(worker, method, request.forwardFrom(node.getName(), remaining));
+            int count = reply.getInt();
+            if (count > 0) {
+                replies.add(reply);
+                remaining = remaining.subList(count, remaining.size());
+            } else if (node.catalogClient().isSlow(worker)
+                    && remaining.stream()
+                            .noneMatch(index -> workspace
+                                            .getInput()
+                                            .orderReplicas(node, index)
+                                            .indexOf(worker)
+                                    == 0)) {
+                throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");
+            } else {
+                getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();
+            }
+        }
+        return replies;
+    }
+
+    private boolean hasSeenSortingSource(Workspace workspace) {
+        Long nanoTime = getSortingSources(workspace).lastNanoTime;
+        return nanoTime != null && !node.tasks().hasElapsed(nanoTime, SORTING_WINDOW);
+    }
+
+    private static SortingSources getSortingSources(Workspace workspace) {
+        return workspace.getStageState(SortingSources.class, SortingSources::new);
+    }
+
+    /** How a pull is sent. {@code targetFunction} maps the replicas of a partition to the workers to call. */
+    record Route(
+            RpcMethod<PullRequest, ByteBuffer> method,
+            HedgePolicy hedgePolicy,
+            UnaryOperator<List<String>> targetFunction) {}
+
+    /** When a source last replied that it is still sorting. */
+    private static final class SortingSources implements Workspace.StageState {
+        private volatile @Nullable Long lastNanoTime;
+    }
+}

@@ -1,0 +1,64 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.PartitionTask;
+import org.gngtree.cluster.build.workspace.SharedValues;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.storage.InputChecksum;
+
+/** Sorts the rows by shard, hands them to the build's {@link ShufflePlan}, and returns their checksums. */
+final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum> {
+    private final RowExchange exchange;
+    private final Function<Workspace, ShufflePlan> planSelector;
+
+    SortTask(RowExchange exchange, Function<Workspace, ShufflePlan> planSelector) {
+        this.exchange = exchange;
+        this.planSelector = planSelector;
+    }
+
+    @Override
+    public String getName() {
+        return "SortByShard";
+    }
+
+    @Override
+    public RpcMethod.Purpose getPurpose() {
+        return RpcMethod.Purpose.TRAINING;
+    }
+
+    @Override
+    public Codec<Arguments> getArgumentCodec() {
+        return Codec.createCbor(Arguments.class);
+    }
+
+    @Override
+    public Codec<InputChecksum> getResultCodec() {
+        return Codec.createCbor(InputChecksum.class);
+    }
+
+    @Override
+    public void fetchValues(SharedValues values, BuildJob job, Arguments arguments) {
+        values.getLevels(job, arguments.levelCount);
+        values.getShardMap(job);
+    }
+
+    @Override
+    public IntFunction<InputChecksum> prepareTask(
+            Workspace workspace, BuildJob job, Arguments arguments, List<Integer> partitions) {
+        exchange.getStore(workspace).planRuns(partitions);
+        return index -> planSelector.apply(workspace).distributePartition(workspace, job, arguments, index);
+    }
+
+    @Override
+    public InputChecksum mergeResults(InputChecksum first, InputChecksum second) {
+        return first.addChecksum(second);
+    }
+
+    /** {@code builders} lists the builder of each shard if the plan fixes them, and is empty otherwise. */
+    record Arguments(int levelCount, List<String> builders) {}
+}

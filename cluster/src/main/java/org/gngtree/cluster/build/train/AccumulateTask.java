@@ -1,0 +1,86 @@
+package org.gngtree.cluster.build.train;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.PartitionTask;
+import org.gngtree.cluster.build.workspace.SharedValues;
+import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.GngState;
+import org.gngtree.core.gng.RoundStatistics;
+
+/** Accumulates the statistics of one training round for some open tree nodes. */
+final class AccumulateTask implements PartitionTask<AccumulateTask.Round, List<RoundStatistics>> {
+    private final Scheduler scheduler;
+
+    AccumulateTask(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public String getName() {
+        return "Accumulate";
+    }
+
+    @Override
+    public RpcMethod.Purpose getPurpose() {
+        return RpcMethod.Purpose.STATISTICS;
+    }
+
+    @Override
+    public Codec<Round> getArgumentCodec() {
+        return Codec.createCbor(Round.class);
+    }
+
+    @Override
+    public Codec<List<RoundStatistics>> getResultCodec() {
+        Codec<byte[][]> listCodec = Codec.createCbor(byte[][].class);
+        return new Codec<>(
+                result -> listCodec
+                        .encoder()
+                        .apply(result.stream().map(RoundStatistics::toBytes).toArray(byte[][]::new)),
+                bytes -> Arrays.stream(listCodec.decoder().apply(bytes))
+                        .map(RoundStatistics::fromBytes)
+                        .toList());
+    }
+
+    @Override
+    public void fetchValues(SharedValues values, BuildJob job, Round round) {
+        values.getLevels(job, round.levelCount);
+        values.getOpenNodes(job, round.levelCount);
+    }
+
+    @Override
+    public IntFunction<List<RoundStatistics>> prepareTask(
+            Workspace workspace, BuildJob job, Round round, List<Integer> partitions) {
+        List<GngState> states = round.states.stream().map(GngState::fromBytes).toList();
+        RowBlock noRows = new RowBlock(workspace.getInput().dimension(), 0);
+        return partitionIndex -> {
+            Map<Integer, RowBlock> sample =
+                    workspace.getPartitions().getState(partitionIndex).getSample(job, round.levelCount);
+            return scheduler.runWork(
+                    Scheduler.WorkClass.BACKGROUND,
+                    () -> IntStream.range(0, states.size())
+                            .mapToObj(index ->
+                                    states.get(index).accumulate(sample.getOrDefault(round.treeNodeIds[index], noRows)))
+                            .toList());
+        };
+    }
+
+    @Override
+    public List<RoundStatistics> mergeResults(List<RoundStatistics> first, List<RoundStatistics> second) {
+        return IntStream.range(0, first.size())
+                .mapToObj(index -> first.get(index).merge(second.get(index)))
+                .toList();
+    }
+
+    /** The frozen neurons {@code states} of {@code treeNodeIds}, which are open after {@code levelCount} levels. */
+    record Round(int levelCount, int[] treeNodeIds, List<byte[]> states) {}
+}

@@ -1,0 +1,55 @@
+package org.gngtree.cluster.build.workspace;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.kernel.Hashes;
+
+/** What a build reads, and its parameters. Every node derives the same value from the catalog. */
+public record BuildInput(
+        TreeParameters parameters,
+        int dimension,
+        long rowCount,
+        long subtreeRowLimit,
+        ExecutionPlan plan,
+        List<Partition> partitions) {
+    static BuildInput fromCatalog(Catalog catalog, long buildId) {
+        Build build = catalog.requireBuild(buildId);
+        Build.Specification specification = build.specification();
+        return new BuildInput(
+                specification.toTreeParameters(),
+                catalog.requireDataset(specification.dataset()).dimension(),
+                specification.rowCount(),
+                build.subtreeRowLimit(),
+                specification.plan(),
+                Partition.sliceChunks(catalog.getInput(buildId), specification.partitionCount()));
+    }
+
+    /** Returns the target size of the rows of a shard. */
+    public long getShardBytes() {
+        return subtreeRowLimit * dimension * Float.BYTES;
+    }
+
+    public List<Integer> listPartitionIndexes() {
+        return IntStream.range(0, partitions.size()).boxed().toList();
+    }
+
+    /** Returns the workers that can scan a partition. All nodes prefer the same one, which holds the cached state. */
+    public List<String> orderReplicas(NodeContext node, int partitionIndex) {
+        Partition partition = partitions.get(partitionIndex);
+        List<String> replicas = new ArrayList<>(
+                node.getCatalog().requireBlob(partition.chunk().blobName()).replicas());
+        Collections.rotate(replicas, -partition.replicaOffset());
+        if (Hashes.combine(0, partitionIndex) < 0 && !replicas.isEmpty()) {
+            // Spreads the partitions of a failed worker over all its peers.
+            Collections.reverse(replicas.subList(1, replicas.size()));
+        }
+        return node.peers().orderByHealth(replicas);
+    }
+}

@@ -1,0 +1,61 @@
+package org.gngtree.cluster.build.workspace;
+
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.gng.TreeParameters;
+
+/** The size estimates and limits of a build. None of them affects the tree. */
+public final class BuildSizing {
+    private static final int MIN_SHARDS_PER_WORKER = 8;
+    /** One thread writes a shard, so a large worker needs at least one for each of its task slots. */
+    private static final int SHARDS_PER_TASK_SLOT = 2;
+    /** Smaller subtrees make the upper tree, which every node receives, large in relation to a worker's rows. */
+    private static final int PREFERRED_MIN_SUBTREE_ROW_COUNT = 100_000;
+    /** The id, the checksum and the tree node id or leaf index that accompany a row. */
+    private static final int ROW_OVERHEAD_BYTES = 16;
+
+    private BuildSizing() {}
+
+    /**
+     * Returns the largest subtree that one worker builds, which is also the target size of a shard.
+     *
+     * @param taskSlotCount the task slots of the smallest worker
+     */
+    public static long chooseSubtreeRowLimit(
+            ClusterSettings settings,
+            TreeParameters parameters,
+            long rowCount,
+            int dimension,
+            int workerCount,
+            int taskSlotCount) {
+        long share = computeShare(settings, rowCount, workerCount);
+        int shardCount = Math.max(MIN_SHARDS_PER_WORKER, SHARDS_PER_TASK_SLOT * taskSlotCount);
+        long balancedLimit = Math.max(share / shardCount, Math.min(share / 2, PREFERRED_MIN_SUBTREE_ROW_COUNT));
+        long bytesPerRow = estimateRowBytes(1, dimension) + parameters.estimateTreeBytesPerRow(dimension);
+        return Math.max(parameters.leafSize(), Math.min(balancedLimit, settings.maxSubtreeBytes() / bytesPerRow));
+    }
+
+    /** Returns the size of rows and their ids in memory. */
+    public static long estimateRowBytes(long rowCount, int dimension) {
+        return rowCount * (Long.BYTES + (long) dimension * Float.BYTES);
+    }
+
+    /** Returns an upper bound of the size of rows in the shuffle, or in a shard without its tree. */
+    public static long estimateEncodedBytes(long rowCount, int dimension) {
+        return rowCount * (dimension * Float.BYTES + Math.ceilDiv(dimension, 2) + ROW_OVERHEAD_BYTES);
+    }
+
+    public static long estimateShardBytes(TreeParameters parameters, long rowCount, int dimension) {
+        return estimateEncodedBytes(rowCount, dimension) + rowCount * parameters.estimateTreeBytesPerRow(dimension);
+    }
+
+    /** Returns the disk space that a build needs in the whole cluster: the replicas and the shuffle files. */
+    public static long estimateDiskBytes(TreeParameters parameters, long rowCount, int dimension, int replicaCount) {
+        return estimateShardBytes(parameters, rowCount, dimension) * replicaCount
+                + estimateEncodedBytes(rowCount, dimension);
+    }
+
+    /** Returns a worker's even share of {@code rowCount} rows. */
+    static long computeShare(ClusterSettings settings, long rowCount, int workerCount) {
+        return Math.ceilDiv(rowCount, Math.max(workerCount, settings.initialWorkerCount()));
+    }
+}

@@ -1,0 +1,31 @@
+package org.gngtree.cluster.build.workspace;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+
+/**
+ * A pure function of one partition whose results merge exactly, so the total is the same for any partitioning.
+ *
+ * @param <A> the type of the arguments
+ * @param <R> the result type
+ */
+public interface PartitionTask<A, R> {
+    /** Returns the name of the task in profiles. */
+    String getName();
+
+    RpcMethod.Purpose getPurpose();
+
+    Codec<A> getArgumentCodec();
+
+    Codec<R> getResultCodec();
+
+    /** Fetches the shared values that the task needs, so that this node can pass them on. */
+    void fetchValues(SharedValues values, BuildJob job, A arguments);
+
+    /** Returns the function that computes the result of each of {@code partitions}. */
+    IntFunction<R> prepareTask(Workspace workspace, BuildJob job, A arguments, List<Integer> partitions);
+
+    R mergeResults(R first, R second);
+}

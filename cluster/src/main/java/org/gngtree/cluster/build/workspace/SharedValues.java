@@ -1,0 +1,100 @@
+package org.gngtree.cluster.build.workspace;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.shuffle.ShardMap;
+import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.OpenNodes;
+import org.gngtree.core.tree.UpperTree;
+
+/**
+ * The parts of one build's upper tree that workers need. Each is a pure function of the build, so its name identifies
+ * it. A node that lacks one fetches it from the sender of its request, which turns a reduce tree into a broadcast tree.
+ */
+public final class SharedValues {
+    static final RpcMethod<PieceRequest, ByteBuffer> READ_PIECE =
+            RpcMethod.defineBulk("build.value", RpcMethod.Purpose.TRAINING, PieceRequest.class);
+
+    private static final String SHARD_MAP_NAME = "shard-map";
+    private static final Codec<OpenNodes> OPEN_NODES_CODEC = Codec.createCbor(OpenNodes.class);
+    private static final Codec<ShardMap> SHARD_MAP_CODEC = Codec.createCbor(ShardMap.class);
+
+    private final NodeContext node;
+    private final Memoizer<String, byte[]> encodedValues = new Memoizer<>();
+    private final Memoizer<String, Object> decodedValues = new Memoizer<>();
+
+    SharedValues(NodeContext node) {
+        this.node = node;
+    }
+
+    public void publishLevel(int index, Level level) {
+        encodedValues.getValue("level-" + index, level::toBytes);
+    }
+
+    /** Publishes the levels of {@code tree} and the nodes that its next level splits. */
+    public void publishTree(UpperTree tree) {
+        List<Level> levels = tree.getLevels();
+        for (int index = 0; index < levels.size(); index++) {
+            publishLevel(index, levels.get(index));
+        }
+        encodedValues.getValue(
+                "open-nodes-" + levels.size(), () -> OPEN_NODES_CODEC.encoder().apply(OpenNodes.fromTree(tree)));
+    }
+
+    public void publishPlan(UpperTree tree, ShardPlan plan) {
+        publishTree(tree);
+        encodedValues.getValue(SHARD_MAP_NAME, () -> SHARD_MAP_CODEC.encoder().apply(ShardMap.fromPlan(tree, plan)));
+    }
+
+    public List<Level> getLevels(BuildJob job, int levelCount) {
+        return IntStream.range(0, levelCount)
+                .mapToObj(index -> getValue(job, "level-" + index, Level.class, Level::fromBytes))
+                .toList();
+    }
+
+    public OpenNodes getOpenNodes(BuildJob job, int levelCount) {
+        return getValue(job, "open-nodes-" + levelCount, OpenNodes.class, OPEN_NODES_CODEC.decoder());
+    }
+
+    public ShardMap getShardMap(BuildJob job) {
+        return getValue(job, SHARD_MAP_NAME, ShardMap.class, SHARD_MAP_CODEC.decoder());
+    }
+
+    /** Replies with the size of a value and one piece of it. */
+    ByteBuffer readPiece(PieceRequest request) {
+        byte[] value = encodedValues
+                .findValue(request.name())
+                .orElseThrow(() ->
+                        new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " no longer has " + request.name()));
+        int length = Math.min(node.settings().transferBytes(), value.length - request.offset());
+        return Codec.allocateBulk(Integer.BYTES + length).putInt(value.length).put(value, request.offset(), length);
+    }
+
+    private <T> T getValue(BuildJob job, String name, Class<T> type, Function<byte[], T> decoder) {
+        return type.cast(decodedValues.getValue(
+                name, () -> decoder.apply(encodedValues.getValue(name, () -> fetchValue(job, name)))));
+    }
+
+    private byte[] fetchValue(BuildJob job, String name) {
+        ByteArrayOutputStream value = new ByteArrayOutputStream();
+        for (int size = Integer.MAX_VALUE; value.size() < size; ) {
+            ByteBuffer piece =
+                    node.peers().callNode(job.sender(), READ_PIECE, new PieceRequest(job, name, value.size()));
+            size = piece.getInt();
+            value.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+        }
+        return value.toByteArray();
+    }
+
+    record PieceRequest(BuildJob job, String name, int offset) implements BuildJob.Request {}
+}

@@ -1,0 +1,18 @@
+package org.gngtree.cluster.build.workspace;
+
+import java.util.function.Supplier;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.MemoryPool;
+
+/** Limits the tasks or sorts that run at once. Each is sized for one slot, which has an equal share of its memory pool. */
+public final class TaskSlots {
+    private TaskSlots() {}
+
+    /** Runs {@code task} once a slot of {@code pool} is free. */
+    public static <T> T runInSlot(NodeContext node, MemoryPool pool, Supplier<T> task) {
+        long slotBytes = node.memory().getLimitBytes(pool) / node.getTaskSlotCount();
+        try (var _ = node.memory().reserveBytes(pool, slotBytes)) {
+            return task.get();
+        }
+    }
+}
