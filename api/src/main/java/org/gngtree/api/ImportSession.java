@@ -8,7 +8,7 @@ import java.util.List;
  * @param open false if the idempotency key belongs to an import that is already committed or aborted
  * @param unacknowledged true if the import is committed, but no client has acknowledged that
  * @param storedChunkIndexes the chunks whose rows a resumed import need not send again
- * @param chunkEndpoints the workers' base URLs. Element {@code i % size} stores chunk {@code i} while the available
+ * @param chunkEndpoints the workers' base URLs. Element {@link #selectWorkerIndex} stores a chunk while the available
  *     workers stay the same. Every other node accepts the chunk too, and forwards it.
  */
 public record ImportSession(
@@ -20,4 +20,16 @@ public record ImportSession(
         List<String> chunkEndpoints) {
     /** The upper limit of a chunk's size for any dimension. */
     public static final int MAX_CHUNK_BYTES = 32 << 20;
+
+    /** 2^32 divided by the golden ratio, whose multiples spread evenly modulo 2^32. */
+    private static final int GOLDEN_MULTIPLIER = 0x9E3779B9;
+
+    /**
+     * Returns which of {@code workerCount} workers stores a chunk. Each round of {@code workerCount} consecutive chunks gives
+     * every worker one. Rounds start at different workers, so that uploads of regularly spaced indexes do not meet at one.
+     */
+    public static int selectWorkerIndex(int chunkIndex, int workerCount) {
+        long roundHash = Integer.toUnsignedLong(chunkIndex / workerCount * GOLDEN_MULTIPLIER);
+        return Math.floorMod(chunkIndex + ((roundHash * workerCount) >>> Integer.SIZE), workerCount);
+    }
 }

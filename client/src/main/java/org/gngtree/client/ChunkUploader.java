@@ -178,7 +178,7 @@ public final class ChunkUploader implements AutoCloseable {
         if (chunkEndpoints.isEmpty()) {
             return slot.client;
         }
-        String endpoint = chunkEndpoints.get(Math.floorMod(chunkIndex, chunkEndpoints.size()));
+        String endpoint = chunkEndpoints.get(ImportSession.selectWorkerIndex(chunkIndex, chunkEndpoints.size()));
         return endpointClients.getOrDefault(endpoint, slot.client);
     }
 

@@ -32,8 +32,8 @@ class ChunkUploaderTest {
         uploadChunks(createSession(second, first), 6);
 
         assertThat(listChunkIndexes(coordinator)).isEmpty();
-        assertThat(listChunkIndexes(first)).containsExactly(1, 3, 5);
-        assertThat(listChunkIndexes(second)).containsExactly(0, 2, 4);
+        assertThat(listChunkIndexes(first)).containsExactly(1, 2, 5);
+        assertThat(listChunkIndexes(second)).containsExactly(0, 3, 4);
     }
 
     @Test

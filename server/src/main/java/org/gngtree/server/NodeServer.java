@@ -117,8 +117,9 @@ public final class NodeServer {
                         clusterNode.getQueryCounters(),
                         new RequestCounters(),
                         AuditLog.start(directory.getAuditDirectory(), AuditLog.DEFAULT_MAX_FILE_BYTES),
+                        clusterNode.getMemoryBudget(),
                         directory.getBlobDirectory()),
-                new HttpOptions(node.getBindHost(), node.port(), security, ApiLimits.createDefault(heapBytes)));
+                new HttpOptions(node.getBindHost(), node.port(), security, ApiLimits.DEFAULT));
         LOGGER.info(
                 "{} listens on {} (cores: {}, heap: {} MiB, kernels: {})",
                 node.name(),

@@ -74,7 +74,11 @@ final class EmulatedWorkers {
             return new CatalogClient(
                     coordinatorAddresses,
                     scheduler,
-                    new Rpc(workerAddress, new NettyTransport(transportOptions), tasks),
+                    new Rpc(
+                            workerAddress,
+                            new NettyTransport(transportOptions),
+                            tasks,
+                            Runtime.getRuntime().maxMemory()),
                     new HistoryMarker(new DirectoryDisk(Files.createTempDirectory("emulated-worker")), scheduler));
         } catch (IOException error) {
             throw new UncheckedIOException(error);

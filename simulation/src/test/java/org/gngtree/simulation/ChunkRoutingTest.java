@@ -41,7 +41,7 @@ class ChunkRoutingTest {
         assertThat(session.chunkEndpoints()).doesNotHaveDuplicates();
         assertThat(openImport.chunks()).hasSize(CHUNK_COUNT);
         for (int index = 0; index < CHUNK_COUNT; index++) {
-            String endpoint = session.chunkEndpoints().get(index % WORKER_COUNT);
+            String endpoint = session.chunkEndpoints().get(ImportSession.selectWorkerIndex(index, WORKER_COUNT));
             String blobName = openImport.chunks().get(index).blobName();
             assertThat(catalog.blobs().get(blobName).replicas()).contains(endpoint.replace("http://", ""));
         }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gngtree.cluster.monitor.QueryCounters;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.http.ApiLimits;
 import org.gngtree.server.http.ApiServer;
@@ -29,6 +31,9 @@ abstract class DashboardFixture {
     Browser browser;
 
     @AutoClose
+    private final SystemScheduler scheduler = new SystemScheduler();
+
+    @AutoClose
     private AuditLog auditLog;
 
     @AutoClose
@@ -40,8 +45,13 @@ abstract class DashboardFixture {
         auditLog = AuditLog.start(Files.createDirectory(directory.resolve("audit")), AuditLog.DEFAULT_MAX_FILE_BYTES);
         server = ApiServer.start(
                 api.createProxy(),
-                new NodeMonitors(new QueryCounters("coordinator-0"), new RequestCounters(), auditLog, directory),
-                new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, null, ApiLimits.createDefault(1L << 30)));
+                new NodeMonitors(
+                        new QueryCounters("coordinator-0"),
+                        new RequestCounters(),
+                        auditLog,
+                        new MemoryBudget(scheduler, 1L << 30),
+                        directory),
+                new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, null, ApiLimits.DEFAULT));
     }
 
     @BeforeEach

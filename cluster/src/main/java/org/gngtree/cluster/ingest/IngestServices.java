@@ -21,7 +21,7 @@ public record IngestServices(
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
         return new IngestServices(
                 imports,
-                new UploadService(node, chunkWriter),
+                new UploadService(node, chunkWriter, labelStore, replicator),
                 new FileLoader(node, sources, chunkWriter, labelStore),
                 new DatasetGenerator(node, imports, chunkWriter, replicator));
     }

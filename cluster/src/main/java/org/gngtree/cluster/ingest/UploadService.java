@@ -2,6 +2,8 @@ package org.gngtree.cluster.ingest;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
+import java.nio.IntBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportSession;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
@@ -17,10 +21,14 @@ import org.gngtree.cluster.label.LabelList;
 import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.PiecePipeline;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobReplicator;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the chunks and labels that clients upload: the receiving node validates them and passes them to a worker. */
@@ -31,16 +39,33 @@ public final class UploadService {
             RpcMethod.LONG_TIMEOUT,
             UploadRequest.class,
             StoredChunk.class);
+    private static final RpcMethod<LabelsRequest, StoredChunk> UPLOAD_LABELS = RpcMethod.define(
+            "labels.upload",
+            RpcMethod.Purpose.REPLICATION,
+            RpcMethod.LONG_TIMEOUT,
+            LabelsRequest.class,
+            StoredChunk.class);
+
+    /** A worker that has no memory for this long refuses an upload, which then goes to the next worker. */
+    private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
+
     private static final int UPLOAD_TARGET_COUNT = 4;
     private static final HedgePolicy UPLOAD_HEDGE = new HedgePolicy(Duration.ofSeconds(20), 1, Duration.ofSeconds(20));
 
     private final NodeContext node;
+    private final UploadBuffers buffers;
+    private final ChunkWriter chunkWriter;
+    private final LabelStore labelStore;
+    private final BlobReplicator replicator;
 
-    UploadService(NodeContext node, ChunkWriter chunkWriter) {
+    UploadService(NodeContext node, ChunkWriter chunkWriter, LabelStore labelStore, BlobReplicator replicator) {
         this.node = node;
-        node.rpc()
-                .registerHandler(
-                        UPLOAD, request -> chunkWriter.storeChunk(request.target(), () -> decodeRows(request.rows())));
+        this.buffers = new UploadBuffers(node);
+        this.chunkWriter = chunkWriter;
+        this.labelStore = labelStore;
+        this.replicator = replicator;
+        node.rpc().registerHandler(UPLOAD, this::storeChunk);
+        node.rpc().registerHandler(UPLOAD_LABELS, this::storeLabels);
     }
 
     /** Validates {@code rows}, stores them on all replicas and records the chunk. */
@@ -52,12 +77,15 @@ public final class UploadService {
         Import openImport = catalog.requireOpenImport(importId);
         int rowCount =
                 node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> validateRows(openImport, chunkIndex, rows));
-        UploadRequest request =
-                new UploadRequest(new ChunkWriter.Target(catalog.revision(), importId, chunkIndex, rowCount), rows);
-        storeOnWorker(
-                importId,
-                chunkIndex,
-                worker -> node.peers().callNode(worker, UPLOAD, request).withFileName(fileName));
+        ChunkWriter.Target target = new ChunkWriter.Target(catalog.revision(), importId, chunkIndex, rowCount);
+        buffers.offerBytes(
+                rows,
+                handle -> storeOnWorker(
+                        importId,
+                        chunkIndex,
+                        worker -> node.peers()
+                                .callNode(worker, UPLOAD, new UploadRequest(target, handle))
+                                .withFileName(fileName)));
     }
 
     /** Validates the {@code labels} of a chunk, stores them on all replicas and records them. */
@@ -69,16 +97,25 @@ public final class UploadService {
                 "the label count", Arguments.checkPresent("labels", labels).size(), 1, openImport.maxChunkRowCount());
         LabelList encoded =
                 node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> LabelList.encodeLabels(chunkIndex, labels));
-        LabelStore.UploadRequest request =
-                new LabelStore.UploadRequest(catalog.revision(), importId, chunkIndex, encoded);
-        storeOnWorker(importId, chunkIndex, worker -> node.peers().callNode(worker, LabelStore.UPLOAD, request));
+        ByteBuffer offsets =
+                ByteBuffer.allocate(encoded.offsets().length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        offsets.asIntBuffer().put(encoded.offsets());
+        buffers.offerBytes(
+                offsets.array(),
+                offsetHandle -> buffers.offerBytes(encoded.text(), textHandle -> {
+                    LabelsRequest request =
+                            new LabelsRequest(catalog.revision(), importId, chunkIndex, offsetHandle, textHandle);
+                    storeOnWorker(
+                            importId, chunkIndex, worker -> node.peers().callNode(worker, UPLOAD_LABELS, request));
+                }));
     }
 
-    /** Returns the available workers, starting with the one that stores chunk {@code chunkIndex}, then the next chunk. */
+    /** Returns the available workers, starting with the one that stores chunk {@code chunkIndex}. */
     static List<String> listChunkWorkers(NodeContext node, long importId, int chunkIndex) {
         List<String> workers = new ArrayList<>(node.peers().listAvailableWorkers());
         if (!workers.isEmpty()) {
-            Collections.rotate(workers, -(int) ((importId + chunkIndex) % workers.size()));
+            Collections.rotate(workers, -(int)
+                    ((importId + ImportSession.selectWorkerIndex(chunkIndex, workers.size())) % workers.size()));
         }
         return workers;
     }
@@ -119,11 +156,44 @@ public final class UploadService {
         return rows.length / rowBytes;
     }
 
-    private static float[] decodeRows(byte[] rows) {
-        float[] values = new float[rows.length / Float.BYTES];
-        ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(values);
-        return values;
+    /** Replication reads the file, so the memory is released before it. */
+    private StoredChunk storeChunk(UploadRequest request) {
+        return request.target().describeChunk(replicator.replicateLocalBlob(writeChunk(request)));
     }
 
-    private record UploadRequest(ChunkWriter.Target target, byte[] rows) {}
+    private Blob writeChunk(UploadRequest request) {
+        try (var _ = reserveMemory(request.rows().size())) {
+            FloatBuffer values = FloatBuffer.allocate(request.rows().size() / Float.BYTES);
+            buffers.pullBytes(request.rows(), piece -> values.put(piece.asFloatBuffer()));
+            return chunkWriter.writeLocalFile(request.target(), values::array);
+        }
+    }
+
+    private StoredChunk storeLabels(LabelsRequest request) {
+        try (var _ =
+                reserveMemory((long) request.offsets().size() + request.text().size())) {
+            IntBuffer offsets = IntBuffer.allocate(request.offsets().size() / Integer.BYTES);
+            ByteBuffer text = ByteBuffer.allocate(request.text().size());
+            buffers.pullBytes(request.offsets(), piece -> offsets.put(piece.asIntBuffer()));
+            buffers.pullBytes(request.text(), text::put);
+            return labelStore.storeLabels(new LabelStore.UploadRequest(
+                    request.revision(),
+                    request.importId(),
+                    request.chunkIndex(),
+                    new LabelList(offsets.array(), text.array())));
+        }
+    }
+
+    private MemoryBudget.Reservation reserveMemory(long size) {
+        return node.memory()
+                .reserveBytes(
+                        MemoryPool.UPLOAD_WRITES,
+                        size + PiecePipeline.estimateBytes(size, node.settings().transferBytes()),
+                        MAX_MEMORY_WAIT);
+    }
+
+    private record UploadRequest(ChunkWriter.Target target, UploadBuffers.Handle rows) {}
+
+    private record LabelsRequest(
+            long revision, long importId, int chunkIndex, UploadBuffers.Handle offsets, UploadBuffers.Handle text) {}
 }

@@ -1,6 +1,6 @@
 package org.gngtree.cluster.label;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.gngtree.api.ApiException;
@@ -14,7 +14,7 @@ public record LabelList(int[] offsets, byte[] text) {
     /** Encodes {@code labels}, or throws an {@link ApiException} that names the first invalid one. */
     public static LabelList encodeLabels(int chunkIndex, List<String> labels) {
         int[] offsets = new int[labels.size() + 1];
-        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        int textSize = 0;
         int row = 0;
         for (String label : labels) {
             if (label == null) {
@@ -28,16 +28,19 @@ public record LabelList(int[] offsets, byte[] text) {
             if (!new String(bytes, StandardCharsets.UTF_8).equals(label)) {
                 throw createInvalid(chunkIndex, row, "has an unpaired surrogate, which UTF-8 cannot represent");
             }
-            text.writeBytes(bytes);
-            offsets[++row] = text.size();
-            if (text.size() + (long) row > ImportSession.MAX_CHUNK_BYTES) {
+            textSize += bytes.length;
+            offsets[++row] = textSize;
+            if (textSize + (long) row > ImportSession.MAX_CHUNK_BYTES) {
                 throw new ApiException(
                         ErrorCode.REQUEST_TOO_LARGE,
                         "the labels of chunk " + chunkIndex + " exceed " + ImportSession.MAX_CHUNK_BYTES
                                 + " bytes; use chunks with fewer rows");
             }
         }
-        return new LabelList(offsets, text.toByteArray());
+        // A second pass allocates the text once, where a growing buffer would hold it up to three times.
+        ByteBuffer text = ByteBuffer.allocate(textSize);
+        labels.forEach(label -> text.put(label.getBytes(StandardCharsets.UTF_8)));
+        return new LabelList(offsets, text.array());
     }
 
     int countLabels() {

@@ -1,36 +1,40 @@
 package org.gngtree.cluster.label;
 
+import java.nio.LongBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.search.Hits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the labels of all answers to one request from the workers, with the failover and hedging of a search and
- * without a coordinator. An answer has all its labels, or it is an error.
+ * Provides the labels of all answers to one request. Labels that take little memory are fetched at once, in id order,
+ * which shares their reads. Otherwise a {@link LabelStream} fetches them while the response is written.
  */
 public final class LabelLookup {
-    /** Bounds one reply to about 8 MiB. */
-    private static final int BATCH_ID_COUNT = 8192;
+    /** One round covers the largest kNN answer. */
+    private static final int ROUND_PIECE_COUNT = 5;
 
-    private static final int BATCH_CONCURRENCY = 4;
-
-    /** Bounds the memory of one request. Answers that have a row in common share its label. */
+    /** Bounds the response to one request. Answers that have a row in common count its label once. */
     private static final long MAX_TOTAL_LABEL_LENGTH = 128 << 20;
+
+    /** So many requests can hold all their labels at the same time. */
+    private static final int MIN_HOLDING_REQUEST_COUNT = 8;
 
     private final NodeContext node;
     private final HedgePolicy hedgePolicy;
@@ -40,118 +44,122 @@ public final class LabelLookup {
         this.hedgePolicy = hedgePolicy;
     }
 
-    /**
-     * Returns one label per id of each answer, or null if {@code version} has no labels.
-     *
-     * @param abortSignal its failure ends the lookup with the same error
-     */
-    public @Nullable List<List<String>> fetchLabels(
-            Catalog catalog, Version version, List<Hits> answers, CompletableFuture<?> abortSignal) {
+    /** Returns the labels of {@code answers}, or null if {@code version} has none. They are valid while {@code memory} is open. */
+    public @Nullable Labels fetchLabels(
+            Catalog catalog, Version version, List<Hits> answers, Deadline deadline, RequestMemory memory) {
         Build.Specification specification =
                 catalog.requireBuild(version.buildId()).specification();
         if (!specification.labelled()) {
             return null;
         }
-        Lookup lookup = new Lookup(
+        LabelReader reader = new LabelReader(
+                node,
+                hedgePolicy,
                 catalog,
-                version,
                 catalog.requireDataset(specification.dataset()).input(),
-                answers);
-        List<Integer> batchIndexes = IntStream.range(0, Math.ceilDiv(lookup.sortedIds.length, BATCH_ID_COUNT))
-                .boxed()
-                .toList();
-        node.tasks().mapParallel(batchIndexes, BATCH_CONCURRENCY, index -> lookup.fetchBatch(index, abortSignal));
-        return answers.stream().map(lookup::listLabels).toList();
+                memory);
+        long[] sortedIds = LabelReader.sortDistinctIds(concatenateIds(answers, memory));
+        long maxHeldBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_HOLDING_REQUEST_COUNT;
+        NavigableMap<Long, LabelReader.Piece> piecesByFirstId = new TreeMap<>();
+        long charCount = 0;
+        long byteCount = 0;
+        boolean holdsLabels = true;
+        // Once the labels are known to be too large to hold, pieces are fetched only while they could exceed the limit.
+        for (int idCount = 0;
+                idCount < sortedIds.length
+                        && (holdsLabels || canExceedLimit(charCount, sortedIds.length - idCount)); ) {
+            for (LabelReader.Piece piece : fetchRound(reader, sortedIds, idCount, deadline)) {
+                piecesByFirstId.put(piece.sortedIds()[0], piece);
+                idCount += piece.sortedIds().length;
+                charCount += piece.charCount();
+                byteCount += piece.estimateBytes();
+            }
+            if (canExceedLimit(charCount, 0)) {
+                throw createLimitError(sortedIds.length, answers.size(), version);
+            }
+            holdsLabels &= idCount == sortedIds.length || byteCount * sortedIds.length / idCount <= maxHeldBytes;
+            if (!holdsLabels) {
+                piecesByFirstId.values().forEach(reader::releasePiece);
+                piecesByFirstId.clear();
+            }
+        }
+        if (holdsLabels) {
+            LabelSource source = (_, ids, index) -> Objects.requireNonNull(piecesByFirstId.floorEntry(ids[index]))
+                    .getValue()
+                    .getLabel(ids[index]);
+            return new Labels(createLists(answers, source), byteCount, 0);
+        }
+        memory.reserveAhead(LabelReader.MAX_FETCH_BYTES, deadline.limitWait(RequestMemory.MAX_WAIT));
+        return new Labels(
+                createLists(answers, new LabelStream(node, reader)::getLabel), 0, LabelReader.MAX_FETCH_BYTES);
     }
 
-    private final class Lookup {
-        private final Catalog catalog;
-        private final Version version;
-        private final DatasetInput input;
-        private final int answerCount;
-        private final long[] sortedIds;
-        private final String[] labels;
-        private final AtomicLong totalLength = new AtomicLong();
-
-        Lookup(Catalog catalog, Version version, DatasetInput input, List<Hits> answers) {
-            this.catalog = catalog;
-            this.version = version;
-            this.input = input;
-            this.answerCount = answers.size();
-            this.sortedIds = sortDistinctIds(answers);
-            this.labels = new String[sortedIds.length];
-            Arrays.fill(labels, "");
+    private static long[] concatenateIds(List<Hits> answers, RequestMemory memory) {
+        int idCount = 0;
+        for (Hits hits : answers) {
+            idCount += hits.ids().length;
         }
+        memory.addBytes(2L * idCount * Long.BYTES);
+        LongBuffer ids = LongBuffer.allocate(idCount);
+        answers.forEach(hits -> ids.put(hits.ids()));
+        return ids.array();
+    }
 
-        /** Avoids {@code LongStream.distinct}, which boxes every id. */
-        private static long[] sortDistinctIds(List<Hits> answers) {
-            long[] ids = answers.stream()
-                    .flatMapToLong(hits -> Arrays.stream(hits.ids()))
-                    .sorted()
-                    .toArray();
-            return IntStream.range(0, ids.length)
-                    .filter(index -> index == 0 || ids[index] != ids[index - 1])
-                    .mapToLong(index -> ids[index])
-                    .toArray();
+    /** The first round of a larger answer is one piece, which shows the size of its labels. */
+    private List<LabelReader.Piece> fetchRound(LabelReader reader, long[] sortedIds, int start, Deadline deadline) {
+        int roundIdCount = ROUND_PIECE_COUNT * LabelReader.PIECE_ID_COUNT;
+        int end = start == 0 && sortedIds.length > roundIdCount
+                ? LabelReader.PIECE_ID_COUNT
+                : Math.min(sortedIds.length, start + roundIdCount);
+        List<long[]> pieceIds = new ArrayList<>();
+        for (int index = start; index < end; index += LabelReader.PIECE_ID_COUNT) {
+            pieceIds.add(Arrays.copyOfRange(sortedIds, index, Math.min(end, index + LabelReader.PIECE_ID_COUNT)));
         }
+        return node.tasks().mapParallel(pieceIds, ROUND_PIECE_COUNT, ids -> reader.fetchPiece(ids, deadline));
+    }
 
-        List<String> listLabels(Hits hits) {
-            return Arrays.stream(hits.ids())
-                    .mapToObj(id -> labels[findIndex(id)])
-                    .toList();
-        }
+    private static boolean canExceedLimit(long charCount, long remainingIdCount) {
+        return charCount + remainingIdCount * ChunkLabels.MAX_LABEL_BYTES > MAX_TOTAL_LABEL_LENGTH;
+    }
 
-        private int findIndex(long id) {
-            return Arrays.binarySearch(sortedIds, id);
-        }
+    private static ApiException createLimitError(int hitCount, int answerCount, Version version) {
+        String advice = answerCount > 1
+                ? "send fewer queries at once"
+                : "page through them with \"version\": " + version.number() + ", \"limit\" and \"after_id\"";
+        return new ApiException(
+                ErrorCode.TOO_MANY_HITS,
+                "the labels of the " + hitCount + " hits exceed " + MAX_TOTAL_LABEL_LENGTH + " characters; " + advice);
+    }
 
-        boolean fetchBatch(int batchIndex, CompletableFuture<?> abortSignal) {
-            int start = batchIndex * BATCH_ID_COUNT;
-            new Scatter<LabelStore.FileRows, LabelStore.ReadReply>(
-                            node.scheduler(),
-                            hedgePolicy,
-                            rows -> node.peers()
-                                    .orderByHealth(
-                                            catalog.requireBlob(rows.blobName()).replicas()),
-                            (worker, files) ->
-                                    node.peers().callNode(worker, LabelStore.READ, new LabelStore.ReadRequest(files)))
-                    .abortOn(abortSignal)
-                    .streamReplies(
-                            groupByFile(start, Math.min(sortedIds.length, start + BATCH_ID_COUNT)), this::addReply);
-            return true;
-        }
-
-        private List<LabelStore.FileRows> groupByFile(int startIndex, int endIndex) {
-            List<LabelStore.FileRows> groups = new ArrayList<>();
-            for (int index = startIndex; index < endIndex; ) {
-                int firstIndex = index;
-                Chunk chunk = input.findChunk(sortedIds[index]);
-                do {
-                    index++;
-                } while (index < endIndex && sortedIds[index] < chunk.firstId() + chunk.rowCount());
-                if (chunk.labelBlobName() != null) {
-                    groups.add(new LabelStore.FileRows(
-                            chunk.labelBlobName(), chunk.firstId(), Arrays.copyOfRange(sortedIds, firstIndex, index)));
+    private static List<List<String>> createLists(List<Hits> answers, LabelSource source) {
+        List<List<String>> lists = new ArrayList<>();
+        for (Hits hits : answers) {
+            int answerIndex = lists.size();
+            lists.add(new AbstractList<>() {
+                @Override
+                public String get(int index) {
+                    return source.getLabel(answerIndex, hits.ids(), Objects.checkIndex(index, size()));
                 }
-            }
-            return groups;
-        }
 
-        private void addReply(LabelStore.ReadReply reply) {
-            if (totalLength.addAndGet(
-                            reply.labels().stream().mapToLong(String::length).sum())
-                    > MAX_TOTAL_LABEL_LENGTH) {
-                String advice = answerCount > 1
-                        ? "send fewer queries at once"
-                        : "page through them with \"version\": " + version.number() + ", \"limit\" and \"after_id\"";
-                throw new ApiException(
-                        ErrorCode.TOO_MANY_HITS,
-                        "the labels of the " + labels.length + " hits exceed " + MAX_TOTAL_LABEL_LENGTH
-                                + " characters; " + advice);
-            }
-            for (int index = 0; index < reply.ids().length; index++) {
-                labels[findIndex(reply.ids()[index])] = reply.labels().get(index);
-            }
+                @Override
+                public int size() {
+                    return hits.ids().length;
+                }
+            });
         }
+        return lists;
+    }
+
+    /**
+     * One label per id of each answer.
+     *
+     * @param heldBytes the memory that the lists hold
+     * @param fetchBytes the reserved memory that they use while they are read
+     */
+    public record Labels(List<List<String>> lists, long heldBytes, long fetchBytes) {}
+
+    @FunctionalInterface
+    private interface LabelSource {
+        String getLabel(int answerIndex, long[] ids, int index);
     }
 }

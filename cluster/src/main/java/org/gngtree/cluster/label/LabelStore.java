@@ -3,11 +3,13 @@ package org.gngtree.cluster.label;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.api.ChunkLabels;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -16,14 +18,12 @@ import org.gngtree.cluster.storage.TemporaryFile;
 
 /** The worker's side of labels: stores and replicates new label files, and reads labels from the local ones. */
 public final class LabelStore {
-    public static final RpcMethod<UploadRequest, StoredChunk> UPLOAD = RpcMethod.define(
-            "labels.upload",
-            RpcMethod.Purpose.REPLICATION,
-            RpcMethod.LONG_TIMEOUT,
-            UploadRequest.class,
-            StoredChunk.class);
+
     static final RpcMethod<ReadRequest, ReadReply> READ = RpcMethod.define(
             "labels.read", RpcMethod.Purpose.QUERY, Duration.ofSeconds(30), ReadRequest.class, ReadReply.class);
+
+    /** A label exists as a string, and up to three times while its reply is encoded. */
+    private static final int REPLY_COPY_COUNT = 4;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -36,8 +36,19 @@ public final class LabelStore {
     }
 
     public void registerHandlers() {
-        node.rpc().registerHandler(UPLOAD, this::storeLabels);
-        node.rpc().registerHandler(READ, this::readLabels);
+        ReplyAdmission admission = new ReplyAdmission(node.memory(), node.rpc());
+        node.rpc().registerAsyncHandler(READ, request -> {
+            long idCount = request.files().stream()
+                    .mapToLong(rows -> rows.ids().length)
+                    .sum();
+            long replyBytes = idCount * ChunkLabels.MAX_LABEL_BYTES;
+            return admission.holdMessage(
+                    idCount * Long.BYTES + request.files().size() * FileRows.OVERHEAD_BYTES,
+                    () -> admission.startReply(
+                            READ.purpose(),
+                            new ReplyAdmission.Cost(REPLY_COPY_COUNT * replyBytes, replyBytes),
+                            () -> node.tasks().forkTask(() -> readLabels(request))));
+        });
     }
 
     /** Stores labels on this worker and its peers. {@link ImportCommands.AddChunks} records the result. */
@@ -76,7 +87,10 @@ public final class LabelStore {
     public record UploadRequest(long revision, long importId, int chunkIndex, LabelList labels) {}
 
     /** Ascending row ids in the label file of the chunk that starts at {@code firstId}. */
-    record FileRows(String blobName, long firstId, long[] ids) {}
+    record FileRows(String blobName, long firstId, long[] ids) {
+        /** The record, its name and its array header. */
+        static final long OVERHEAD_BYTES = 160;
+    }
 
     record ReadRequest(List<FileRows> files) {}
 

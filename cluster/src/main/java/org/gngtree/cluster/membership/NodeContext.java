@@ -25,7 +25,7 @@ public record NodeContext(
         Scheduler scheduler = runtime.scheduler();
         Tasks tasks = new Tasks(scheduler);
         MemoryBudget memory = new MemoryBudget(scheduler, settings.memoryBytes());
-        Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks);
+        Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks, settings.memoryBytes());
         CatalogClient catalogClient = new CatalogClient(
                 settings.coordinatorAddresses(), scheduler, rpc, new HistoryMarker(runtime.disk(), scheduler));
         return new NodeContext(

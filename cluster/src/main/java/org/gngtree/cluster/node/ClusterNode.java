@@ -22,6 +22,7 @@ import org.gngtree.cluster.query.SearchService;
 import org.gngtree.cluster.query.ShardCache;
 import org.gngtree.cluster.query.ShardRoles;
 import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
@@ -110,6 +111,10 @@ public final class ClusterNode {
 
     public ClusterApi getApi() {
         return api;
+    }
+
+    public MemoryBudget getMemoryBudget() {
+        return node.memory();
     }
 
     /** Returns the counters in which the server that receives queries records them. */

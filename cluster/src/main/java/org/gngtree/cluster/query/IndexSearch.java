@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.search.Hits;
@@ -36,6 +38,7 @@ final class IndexSearch {
     private final ProbeDispatcher dispatcher;
     private final long version;
     private final QueryAdmission admission;
+    private final RequestMemory memory;
     private final List<QueryProgress> queries = new ArrayList<>();
 
     IndexSearch(
@@ -43,21 +46,27 @@ final class IndexSearch {
             Deadline deadline,
             ProbeDispatcher dispatcher,
             long version,
-            QueryAdmission admission) {
+            QueryAdmission admission,
+            RequestMemory memory) {
         this.deadline = deadline;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.version = version;
         this.admission = admission;
+        this.memory = memory;
     }
 
-    /** Returns the complete result of each query. */
-    List<QueryProgress> searchQueries(ShardRouter router, List<Query> requested, QueryPlan plan) {
+    /** Returns the complete result of each query over the {@code rowCount} rows of the version. */
+    List<QueryProgress> searchQueries(ShardRouter router, long rowCount, List<Query> requested, QueryPlan plan) {
+        List<Query> knnQueries = new ArrayList<>(requested);
+        knnQueries.removeIf(query -> !(query instanceof Query.Knn));
+        reserveAnswers(knnQueries, rowCount);
         admission.runInteractiveSearch(() -> runInteractiveSteps(router, requested, plan));
         for (QueryProgress query : queries) {
             if (query.hasDeferredShards()) {
+                reserveAnswers(List.of(query.getQuery()), rowCount);
                 deadline.runInTime(() -> {
-                    admission.runLargeSearch(() -> runLargeSteps(query));
+                    runLargeSteps(query);
                     return scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
                 });
             }
@@ -65,10 +74,15 @@ final class IndexSearch {
         return queries;
     }
 
+    private void reserveAnswers(List<Query> answered, long rowCount) {
+        memory.reserveAhead(
+                HitAccumulator.estimateBytes(answered, rowCount), deadline.limitWait(RequestMemory.MAX_WAIT));
+    }
+
     private void runInteractiveSteps(ShardRouter router, List<Query> requested, QueryPlan plan) {
         List<Probe> probes = new ArrayList<>();
         for (Query query : requested) {
-            queries.add(new QueryProgress(query));
+            queries.add(new QueryProgress(query, memory));
             probes.add(new Probe(query, Double.POSITIVE_INFINITY, router.selectSeedShards(query)));
         }
         dispatcher.runProbes(

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query;
 
+import java.time.Duration;
 import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -8,25 +9,38 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 
 /** The reference answers: one pass of the workers over the input of a version, for any number of queries. */
 final class InputScan {
-    private static final RpcMethod<Request, Reply> SCAN =
-            RpcMethod.define("query.scan", RpcMethod.Purpose.QUERY, RpcMethod.LONG_TIMEOUT, Request.class, Reply.class);
+    private static final RpcMethod<Request, Reply> SCAN = RpcMethod.define(
+            "query.scan", RpcMethod.Purpose.LARGE_QUERY, RpcMethod.LONG_TIMEOUT, Request.class, Reply.class);
+
+    /** A last resort, like {@link RpcMethod#LONG_TIMEOUT}, that leaves time to try each replica. */
+    private static final Duration MAX_DURATION = RpcMethod.LONG_TIMEOUT.multipliedBy(Placement.MAX_REPLICA_COUNT);
 
     private InputScan() {}
 
     static void registerHandler(NodeContext node, BlobStore store) {
-        node.rpc().registerHandler(SCAN, request -> scanChunks(node, store, request));
+        node.rpc().registerHandler(SCAN, request -> {
+            try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
+                Reply reply = scanChunks(node, store, request, memory);
+                node.rpc().awaitSendQueues(SCAN.purpose());
+                return reply;
+            }
+        });
     }
 
     /** Each query gets an equal share of the hit limit, which bounds the memory of the workers. */
-    static List<Hits> scanInput(NodeContext node, PinnedVersion pinned, List<Query> requested) {
+    static List<Hits> scanInput(NodeContext node, PinnedVersion pinned, List<Query> requested, RequestMemory memory) {
         int hitShare = Query.MAX_HIT_COUNT / requested.size();
         List<Query> queries = requested.stream()
                 .map(query -> query instanceof Query.Knn
@@ -35,18 +49,37 @@ final class InputScan {
                 .toList();
         List<byte[]> encodedQueries = queries.stream().map(Query::toBytes).toList();
         List<HitAccumulator> accumulators =
-                queries.stream().map(HitAccumulator::new).toList();
-        Scatter<Chunk, Reply> scatter = new Scatter<>(
-                node.scheduler(),
-                HedgePolicy.BUILD,
-                chunk -> node.peers()
-                        .orderByHealth(
-                                pinned.catalog().requireBlob(chunk.blobName()).replicas()),
-                (worker, chunks) -> node.peers().callNode(worker, SCAN, new Request(chunks, encodedQueries)));
-        scatter.streamReplies(
-                pinned.catalog().getInput(pinned.version().buildId()),
-                reply -> addHits(
-                        accumulators, reply.hits().stream().map(Hits::fromBytes).toList()));
+                queries.stream().map(query -> new HitAccumulator(query, memory)).toList();
+        try (Deadline deadline = new Deadline(node.scheduler(), MAX_DURATION, ErrorCode.UNAVAILABLE)) {
+            Scatter<Chunk, Reply> scatter = new Scatter<>(
+                    (worker, chunks) -> {
+                        memory.addBytes(sumSizes(encodedQueries));
+                        return node.peers()
+                                .startCall(worker, SCAN, new Request(chunks, encodedQueries))
+                                .thenApply(reply -> {
+                                    deadline.abortOnFailure(() -> memory.addBytes(sumSizes(reply.hits())));
+                                    return reply;
+                                });
+                    },
+                    node.scheduler(),
+                    HedgePolicy.BUILD,
+                    chunk -> node.peers()
+                            .orderByHealth(pinned.catalog()
+                                    .requireBlob(chunk.blobName())
+                                    .replicas()));
+            scatter.abortOn(deadline.getExpiry())
+                    .streamReplies(pinned.catalog().getInput(pinned.version().buildId()), reply -> {
+                        addHits(
+                                accumulators,
+                                reply.hits().stream().map(Hits::fromBytes).toList());
+                        checkHitShares(queries, accumulators, hitShare, pinned);
+                    });
+        }
+        return accumulators.stream().map(HitAccumulator::getHits).toList();
+    }
+
+    private static void checkHitShares(
+            List<Query> queries, List<HitAccumulator> accumulators, int hitShare, PinnedVersion pinned) {
         for (int index = 0; index < queries.size(); index++) {
             if (!(queries.get(index) instanceof Query.Knn)
                     && accumulators.get(index).getHitCount() > hitShare) {
@@ -58,27 +91,44 @@ final class InputScan {
                                         + " hits; scan for fewer queries at once");
             }
         }
-        return accumulators.stream().map(HitAccumulator::getHits).toList();
     }
 
-    private static Reply scanChunks(NodeContext node, BlobStore store, Request request) {
+    private static Reply scanChunks(NodeContext node, BlobStore store, Request request, RequestMemory memory) {
+        memory.addBytes(2 * sumSizes(request.queries()));
         List<Query> queries = request.queries().stream().map(Query::fromBytes).toList();
         List<HitAccumulator> accumulators =
-                queries.stream().map(HitAccumulator::new).toList();
+                queries.stream().map(query -> new HitAccumulator(query, memory)).toList();
         node.tasks().mapParallel(request.chunks(), node.scheduler().getCoreCount(), chunk -> {
-            addHits(
-                    accumulators,
-                    ChunkReader.readChunk(store, chunk, queries.getFirst().getDimension(), reader -> {
-                        List<FullScan> scans =
-                                queries.stream().map(FullScan::new).toList();
-                        reader.forEachBlock(0, chunk.rowCount(), rows -> scans.forEach(scan -> scan.addRows(rows)));
-                        return scans.stream().map(FullScan::getHits).toList();
-                    }));
+            List<Hits> hits = scanChunk(node, store, chunk, queries, memory);
+            addHits(accumulators, hits);
             return true;
         });
         return new Reply(accumulators.stream()
                 .map(accumulator -> accumulator.getHits().toBytes())
                 .toList());
+    }
+
+    private static List<Hits> scanChunk(
+            NodeContext node, BlobStore store, Chunk chunk, List<Query> queries, RequestMemory memory) {
+        int dimension = queries.getFirst().getDimension();
+        long scanBytes = queries.stream()
+                .mapToLong(
+                        query -> Math.min(query.getMaxHitCount(), chunk.rowCount()) * HitAccumulator.SORT_BYTES_PER_HIT
+                                + 2L * Double.BYTES * dimension)
+                .sum();
+        try (var _ = node.memory().reserveBytes(MemoryPool.BACKGROUND_SEARCHES, scanBytes)) {
+            List<Hits> hits = ChunkReader.readChunk(store, chunk, dimension, reader -> {
+                List<FullScan> scans = queries.stream().map(FullScan::new).toList();
+                reader.forEachBlock(0, chunk.rowCount(), rows -> scans.forEach(scan -> scan.addRows(rows)));
+                return scans.stream().map(FullScan::getHits).toList();
+            });
+            memory.addBytes(hits.stream().mapToLong(part -> part.ids().length).sum() * HitAccumulator.BYTES_PER_HIT);
+            return hits;
+        }
+    }
+
+    private static long sumSizes(List<byte[]> arrays) {
+        return arrays.stream().mapToLong(bytes -> bytes.length).sum();
     }
 
     private static void addHits(List<HitAccumulator> accumulators, List<Hits> hits) {

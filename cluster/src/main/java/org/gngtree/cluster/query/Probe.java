@@ -1,6 +1,7 @@
 package org.gngtree.cluster.query;
 
 import java.util.BitSet;
+import java.util.List;
 import org.gngtree.core.search.Query;
 
 /**
@@ -12,8 +13,19 @@ import org.gngtree.core.search.Query;
  */
 record Probe(Query query, double bound, BitSet shards, int replicaIndex) {
 
+    private static final int OVERHEAD_BYTES = 256;
+
     Probe(Query query, double bound, BitSet shards) {
         this(query, bound, shards, 0);
+    }
+
+    /** Returns an upper bound of the memory of {@code probes} in a message, or after they are decoded. */
+    static long estimateBytes(List<Probe> probes) {
+        return probes.isEmpty()
+                ? 0
+                : probes.size()
+                        * (OVERHEAD_BYTES
+                                + 2L * Float.BYTES * probes.getFirst().query.getDimension());
     }
 
     Probe withShards(BitSet newShards) {

@@ -20,6 +20,10 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchResult;
 
 /**
@@ -30,21 +34,34 @@ final class ProbeDispatcher {
     /** Large searches queue behind each other, and a duplicate would repeat seconds of work. */
     private static final HedgePolicy LARGE_HEDGE = new HedgePolicy(Duration.ofSeconds(5), 4, Duration.ofSeconds(10));
 
+    /** So many requests with the largest messages can have all their calls in flight at the same time. */
+    private static final int MIN_CONCURRENT_REQUEST_COUNT = 4;
+
+    private static final int MIN_CONCURRENT_CALL_COUNT = 8;
+
     private final NodeContext node;
     private final SearchRoutes routes;
     private final Catalog catalog;
     private final BuildKey build;
     private final Deadline deadline;
+    private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
     private int callCount;
     private long maxWorkerNanos;
 
-    ProbeDispatcher(NodeContext node, SearchRoutes routes, Catalog catalog, BuildKey build, Deadline deadline) {
+    ProbeDispatcher(
+            NodeContext node,
+            SearchRoutes routes,
+            Catalog catalog,
+            BuildKey build,
+            Deadline deadline,
+            RequestMemory memory) {
         this.node = node;
         this.routes = routes;
         this.catalog = catalog;
         this.build = build;
         this.deadline = deadline;
+        this.memory = memory;
     }
 
     /** Runs {@code probes} at the interactive priority. A worker or a relay cancels a part that is large. */
@@ -126,7 +143,18 @@ final class ProbeDispatcher {
                 request -> latencies.timeCall(
                         name, request.probes().size(), () -> node.peers().startCall(name, method, request)));
         return new Scatter<>(callStarter, node.scheduler(), latencies.createHedgePolicy(probes.size()), nodeFunction)
-                .limitHedging(latencies::tryAcquireHedge);
+                .limitHedging(latencies::tryAcquireHedge)
+                .limitConcurrency(computeCallLimit(probes));
+    }
+
+    /** Keeps the messages of a large batch independent of the number of workers. */
+    private int computeCallLimit(List<Probe> probes) {
+        long callBytes = Probe.estimateBytes(probes);
+        for (Probe probe : probes) {
+            callBytes += probe.query() instanceof Query.Knn knn ? knn.k() * HitAccumulator.BYTES_PER_HIT : 0;
+        }
+        long maxBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_CONCURRENT_REQUEST_COUNT;
+        return Math.clamp(maxBytes / callBytes, MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
     }
 
     private <I> void runStep(String name, Scatter<I, Reply> scatter, List<I> items, Consumer<Part> sink) {
@@ -173,7 +201,7 @@ final class ProbeDispatcher {
         return replicas.isEmpty() ? "" : replicas.getFirst();
     }
 
-    /** Sends the parts of {@code probes} that concern {@code targets}. */
+    /** Sends the parts of {@code probes} that concern {@code targets}, and counts the hits of the reply when it arrives. */
     private CompletableFuture<Reply> startCall(
             String name,
             List<Target> targets,
@@ -196,8 +224,12 @@ final class ProbeDispatcher {
             }
         }
         callCount++;
+        long requestBytes = Probe.estimateBytes(sentProbes);
+        memory.addBytes(requestBytes);
         return sender.apply(new SearchRequest(build, deadline.getRemainingNanos(), sentProbes))
+                .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
+                    deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));
                     List<Part> parts = new ArrayList<>();
                     for (int index = 0; index < sentProbes.size(); index++) {
                         parts.add(new Part(

@@ -3,7 +3,6 @@ package org.gngtree.cluster.query;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Semaphore;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -25,11 +24,7 @@ final class QueryAdmission {
     /** The limit applies only to a backlog older than this, and thus neither to a burst nor during a failover. */
     private static final Duration MAX_BACKLOG_DURATION = Duration.ofSeconds(2);
 
-    /** A large search holds up to about half of this in partial answers and their merged copy. */
-    private static final long HEAP_BYTES_PER_LARGE_SEARCH = 512L << 20;
-
     private final Scheduler scheduler;
-    private final Semaphore largeSearchPermits;
 
     /** When the searches of the last {@link #TARGET_LATENCY} succeeded, in ascending order. */
     private final Deque<Long> completionNanoTimes = new ArrayDeque<>();
@@ -39,9 +34,8 @@ final class QueryAdmission {
     /** When a request last found at most half of the limit in use. Refusals alone do not reach that level. */
     private long backlogStartNanoTime;
 
-    QueryAdmission(Scheduler scheduler, long heapBytes) {
+    QueryAdmission(Scheduler scheduler) {
         this.scheduler = scheduler;
-        largeSearchPermits = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_LARGE_SEARCH, 2, 64));
     }
 
     /** Runs the steps of a request that have the interactive priority, or throws {@link ErrorCode#OVERLOADED}. */
@@ -53,20 +47,6 @@ final class QueryAdmission {
             hasSucceeded = true;
         } finally {
             finishRequest(hasSucceeded);
-        }
-    }
-
-    /** Runs the low-priority steps of one query, or throws {@link ErrorCode#OVERLOADED}. */
-    void runLargeSearch(Runnable search) {
-        if (!largeSearchPermits.tryAcquire()) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "this node is at its limit of concurrent large answers; retry later or on another node");
-        }
-        try {
-            search.run();
-        } finally {
-            largeSearchPermits.release();
         }
     }
 

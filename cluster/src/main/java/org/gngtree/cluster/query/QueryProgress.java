@@ -4,6 +4,7 @@ import java.util.BitSet;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
@@ -21,9 +22,9 @@ final class QueryProgress {
     /** The hits that workers had found in the deferred shards when they cancelled. */
     private long deferredHitCount;
 
-    QueryProgress(Query query) {
+    QueryProgress(Query query, RequestMemory memory) {
         this.query = query;
-        this.accumulator = new HitAccumulator(query);
+        this.accumulator = new HitAccumulator(query, memory);
     }
 
     void addPart(ProbeDispatcher.Part part) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
@@ -19,6 +19,9 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.label.LabelLookup;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -45,17 +48,18 @@ public final class QueryService {
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
-        this.admission = new QueryAdmission(node.scheduler(), node.settings().memoryBytes());
+        this.admission = new QueryAdmission(node.scheduler());
     }
 
     /** Answers from the index. */
     public Answer runQuery(String dataset, QueryRequest request) {
-        return answerInTime(dataset, List.of(request)).getFirst();
+        return runWithMemory(memory -> answerInTime(dataset, List.of(request), memory))
+                .getFirst();
     }
 
     /** Answers all queries from the index of one version. */
     public List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
-        return answerInTime(dataset, QueryParser.checkBatch(request));
+        return runWithMemory(memory -> answerInTime(dataset, QueryParser.checkBatch(request), memory));
     }
 
     /** Reads a row from a replica of its chunk. */
@@ -65,21 +69,49 @@ public final class QueryService {
 
     /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
     public Answer runScan(String dataset, QueryRequest request) {
-        return scanInput(dataset, List.of(request)).getFirst();
+        return runWithMemory(memory -> scanInput(dataset, List.of(request), memory))
+                .getFirst();
     }
 
     /** Like {@link #runScan}, with one pass for all queries. */
     public List<Answer> runScanBatch(String dataset, QueryBatchRequest request) {
-        return scanInput(dataset, QueryParser.checkBatch(request));
+        return runWithMemory(memory -> scanInput(dataset, QueryParser.checkBatch(request), memory));
     }
 
-    private List<Answer> scanInput(String dataset, List<QueryRequest> requests) {
+    /**
+     * Uses the caller's {@link RequestMemory}, which stays reserved while the caller reads the answers. A caller without one
+     * gets answers that hold all their labels.
+     */
+    private List<Answer> runWithMemory(Function<RequestMemory, List<Answer>> search) {
+        return RequestMemory.findCurrent().map(search).orElseGet(() -> {
+            try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.SMALL_REQUESTS)) {
+                return search.apply(memory).stream()
+                        .map(QueryService::copyLabels)
+                        .toList();
+            }
+        });
+    }
+
+    private static Answer copyLabels(Answer answer) {
+        List<String> labels = answer.labels();
+        return new Answer(
+                answer.version(),
+                answer.ids(),
+                answer.squaredDistances(),
+                labels == null ? null : List.copyOf(labels),
+                answer.elapsedSeconds(),
+                answer.explain());
+    }
+
+    private List<Answer> scanInput(String dataset, List<QueryRequest> requests, RequestMemory memory) {
         long startNanoTime = node.scheduler().getNanoTime();
         List<Query> queries = QueryParser.parseQueries(requests);
         PinnedVersion pinned = pinVersion(dataset, requests.getFirst());
         checkDimensions(pinned, dataset, queries);
-        List<Hits> hits = InputScan.scanInput(node, pinned, queries);
-        return createAnswers(pinned, hits, _ -> null, new CompletableFuture<>(), startNanoTime);
+        List<Hits> hits = InputScan.scanInput(node, pinned, queries, memory);
+        try (Deadline deadline = Deadline.start(node.scheduler(), null)) {
+            return createAnswers(pinned, hits, _ -> null, deadline, memory, startNanoTime);
+        }
     }
 
     /**
@@ -88,7 +120,7 @@ public final class QueryService {
      *
      * @param requests queries with the same version fields and timeout
      */
-    private List<Answer> answerInTime(String dataset, List<QueryRequest> requests) {
+    private List<Answer> answerInTime(String dataset, List<QueryRequest> requests, RequestMemory memory) {
         long startNanoTime = node.scheduler().getNanoTime();
         QueryRequest first = requests.getFirst();
         connectionWarmer.recordUse();
@@ -101,22 +133,26 @@ public final class QueryService {
             ManifestCache.LoadedManifest loaded = manifests
                     .findManifest(build)
                     .orElseGet(() -> deadline.runInTime(() -> manifests.getManifest(pinned.catalog(), build.id())));
-            ProbeDispatcher dispatcher = new ProbeDispatcher(node, routes, pinned.catalog(), build, deadline);
+            ProbeDispatcher dispatcher = new ProbeDispatcher(node, routes, pinned.catalog(), build, deadline, memory);
             List<QueryProgress> results = new IndexSearch(
                             node.scheduler(),
                             deadline,
                             dispatcher,
                             pinned.version().number(),
-                            admission)
+                            admission,
+                            memory)
                     .searchQueries(
-                            loaded.router(), queries, Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT));
+                            loaded.router(),
+                            loaded.manifest().getRowCount(),
+                            queries,
+                            Objects.requireNonNullElse(first.plan(), QueryPlan.DEFAULT));
             IntFunction<@Nullable Explanation> explainer = index -> Objects.requireNonNullElse(
                             requests.get(index).explain(), false)
                     ? results.get(index).createExplanation(loaded.manifest().getRowCount(), dispatcher)
                     : null;
             List<Hits> hits = new ArrayList<>();
             results.forEach(result -> hits.add(result.getHits()));
-            return createAnswers(pinned, hits, explainer, deadline.getExpiry(), startNanoTime);
+            return createAnswers(pinned, hits, explainer, deadline, memory, startNanoTime);
         }
     }
 
@@ -124,9 +160,15 @@ public final class QueryService {
             PinnedVersion pinned,
             List<Hits> hits,
             IntFunction<@Nullable Explanation> explainer,
-            CompletableFuture<?> abortSignal,
+            Deadline deadline,
+            RequestMemory memory,
             long startNanoTime) {
-        List<List<String>> labelLists = labels.fetchLabels(pinned.catalog(), pinned.version(), hits, abortSignal);
+        LabelLookup.Labels fetched = labels.fetchLabels(pinned.catalog(), pinned.version(), hits, deadline, memory);
+        long answerBytes = fetched == null ? 0 : fetched.heldBytes();
+        for (Hits answerHits : hits) {
+            answerBytes += answerHits.ids().length * HitAccumulator.BYTES_PER_HIT;
+        }
+        memory.retainBytes(answerBytes, fetched == null ? 0 : fetched.fetchBytes());
         double elapsedSeconds = node.tasks().getElapsed(startNanoTime).toNanos() / 1e9;
         List<Answer> answers = new ArrayList<>();
         for (int index = 0; index < hits.size(); index++) {
@@ -134,7 +176,7 @@ public final class QueryService {
                     pinned.version().number(),
                     hits.get(index).ids(),
                     hits.get(index).squaredDistances(),
-                    labelLists == null ? null : labelLists.get(index),
+                    fetched == null ? null : fetched.lists().get(index),
                     elapsedSeconds,
                     explainer.apply(index)));
         }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 
 /**

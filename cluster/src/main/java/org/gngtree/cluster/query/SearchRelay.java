@@ -11,6 +11,9 @@ import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
@@ -40,15 +43,24 @@ final class SearchRelay {
     }
 
     private SearchReply relayRequest(SearchRequest request) {
+        try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
+            memory.addBytes(Probe.estimateBytes(request.probes()));
+            SearchReply reply = runProbes(request, memory);
+            node.rpc().awaitSendQueues(RELAY.purpose());
+            return reply;
+        }
+    }
+
+    private SearchReply runProbes(SearchRequest request, RequestMemory memory) {
         connectionWarmer.recordUse();
         List<MergedResult> merged = new ArrayList<>();
         for (Probe probe : request.probes()) {
-            merged.add(new MergedResult(probe.query(), SearchService.getRowLimit(request)));
+            merged.add(new MergedResult(probe.query(), SearchService.getRowLimit(request), memory));
         }
         try (Deadline deadline =
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
             ProbeDispatcher dispatcher =
-                    new ProbeDispatcher(node, routes, findCatalog(request.build()), request.build(), deadline);
+                    new ProbeDispatcher(node, routes, findCatalog(request.build()), request.build(), deadline, memory);
             dispatcher.runProbes(
                     "relay",
                     request.probes(),
@@ -86,9 +98,9 @@ final class SearchRelay {
         private final int hitLimit;
         private @Nullable HitAccumulator accumulator;
 
-        MergedResult(Query query, int rangeHitLimit) {
+        MergedResult(Query query, int rangeHitLimit, RequestMemory memory) {
             hitLimit = query instanceof Query.Knn ? Query.MAX_K : rangeHitLimit;
-            accumulator = new HitAccumulator(query);
+            accumulator = new HitAccumulator(query, memory);
         }
 
         void addResult(SearchResult result) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.query;
 
 import java.util.List;
+import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.SearchResult;
 
 /**
@@ -9,4 +10,13 @@ import org.gngtree.core.search.SearchResult;
  * @param results one per probe
  * @param workerNanos the time from the arrival of the request to the end of the search; from a relay, its workers' longest
  */
-public record SearchReply(List<SearchResult> results, long workerNanos) {}
+public record SearchReply(List<SearchResult> results, long workerNanos) {
+    long countHits() {
+        long hitCount = 0;
+        for (SearchResult result : results) {
+            Hits hits = result.hits();
+            hitCount += hits == null ? 0 : hits.ids().length;
+        }
+        return hitCount;
+    }
+}

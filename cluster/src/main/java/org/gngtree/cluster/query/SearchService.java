@@ -1,19 +1,24 @@
 package org.gngtree.cluster.query;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
@@ -49,7 +54,11 @@ public final class SearchService {
     /** Slices beyond the core count. The thread pool has more, so that a single query never waits for a batch. */
     private static final int EXTRA_SLICE_COUNT = 2;
 
+    /** So many of the largest batches can run at the same time. */
+    private static final int MIN_CONCURRENT_WAVE_COUNT = 4;
+
     private final NodeContext node;
+    private final ReplyAdmission admission;
     private final BlobStore store;
     private final ShardCache shards;
     private final ManifestCache manifests;
@@ -61,22 +70,17 @@ public final class SearchService {
         this.node = node;
         this.store = store;
         this.shards = shards;
-        interactiveQueue = new SearchQueue(node.scheduler(), Scheduler.WorkClass.QUERY, Duration.ofSeconds(2));
-        largeQueue = new SearchQueue(node.scheduler(), Scheduler.WorkClass.BACKGROUND, Duration.ofSeconds(10));
+        admission = new ReplyAdmission(node.memory(), node.rpc());
+        interactiveQueue = new SearchQueue(
+                node.scheduler(), Scheduler.WorkClass.QUERY, ReplyAdmission.getMaxWait(SEARCH.purpose()));
+        largeQueue = new SearchQueue(
+                node.scheduler(), Scheduler.WorkClass.BACKGROUND, ReplyAdmission.getMaxWait(SEARCH_LARGE.purpose()));
     }
 
     public void registerHandlers() {
-        node.rpc()
-                .registerAsyncHandler(
-                        SEARCH, request -> startSearch(request, interactiveQueue, createSizeLimit(request)));
-        node.rpc().registerAsyncHandler(SEARCH_LARGE, request -> startSearch(request, largeQueue, (_, _) -> false));
-        node.rpc()
-                .registerAsyncHandler(
-                        SEARCH_TO_LIMIT,
-                        request -> startSearch(
-                                request,
-                                largeQueue,
-                                (query, counts) -> counts.getHitCount() >= query.getMaxHitCount()));
+        registerSearch(SEARCH, SearchService::createSizeLimit);
+        registerSearch(SEARCH_LARGE, _ -> (_, _) -> false);
+        registerSearch(SEARCH_TO_LIMIT, _ -> (query, counts) -> counts.getHitCount() >= query.getMaxHitCount());
         InputScan.registerHandler(node, store);
         RowFetcher.registerHandler(node, store);
     }
@@ -97,9 +101,20 @@ public final class SearchService {
                 counts.getComparedRowCount() > comparedRowLimit || counts.getReadRowCount() > MAX_READ_ROW_COUNT;
     }
 
+    private void registerSearch(
+            RpcMethod<SearchRequest, SearchReply> method,
+            Function<SearchRequest, BiPredicate<Query, SearchCounts>> sizeLimit) {
+        node.rpc()
+                .registerAsyncHandler(
+                        method,
+                        request -> admission.holdMessage(
+                                Probe.estimateBytes(request.probes()),
+                                () -> startSearch(request, method.purpose(), sizeLimit.apply(request))));
+    }
+
     /** Cancels every probe at the request's timeout, and a range query once {@code isTooLarge} holds. */
     private CompletableFuture<SearchReply> startSearch(
-            SearchRequest request, SearchQueue queue, BiPredicate<Query, SearchCounts> isTooLarge) {
+            SearchRequest request, RpcMethod.Purpose purpose, BiPredicate<Query, SearchCounts> isTooLarge) {
         long startNanoTime = node.scheduler().getNanoTime();
         Predicate<SearchCounts> isExpired =
                 _ -> node.scheduler().getNanoTime() - startNanoTime >= request.timeoutNanos();
@@ -125,7 +140,7 @@ public final class SearchService {
                                         ? task.withRouter(manifest.get().router(), probe.shards())
                                         : task);
                     }
-                    return startSlices(tasks, queue);
+                    return startWaves(request, purpose, tasks);
                 })
                 .thenApply(results -> new SearchReply(results, node.scheduler().getNanoTime() - startNanoTime));
     }
@@ -143,6 +158,34 @@ public final class SearchService {
         return selected;
     }
 
+    private CompletableFuture<List<SearchResult>> startWaves(
+            SearchRequest request, RpcMethod.Purpose purpose, List<SearchTask> tasks) {
+        boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
+        SearchQueue queue = isInteractive ? interactiveQueue : largeQueue;
+        queue.checkAdmission();
+        Build build = node.getCatalog().builds().get(request.build().id());
+        SearchWaves plan = SearchWaves.planWaves(
+                tasks,
+                build == null
+                        ? TreeParameters.MAX_LEAF_SIZE
+                        : build.specification().leafSize(),
+                isInteractive ? getRowLimit(request) : Integer.MAX_VALUE,
+                node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT);
+        return admission.startReply(purpose, plan.cost(), () -> {
+            CompletableFuture<List<SearchResult>> results =
+                    startSlices(plan.waves().getFirst(), queue);
+            for (List<SearchTask> wave : plan.waves().subList(1, plan.waves().size())) {
+                results = results.thenCompose(
+                        earlier -> startSlices(wave, queue).thenApply(later -> concatenateResults(earlier, later)));
+            }
+            return results;
+        });
+    }
+
+    private static List<SearchResult> concatenateResults(List<SearchResult> first, List<SearchResult> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
     /** The future completes only after all slices that have started, because they use the open shards. */
     private CompletableFuture<List<SearchResult>> startSlices(List<SearchTask> tasks, SearchQueue queue) {
         int sliceCount = Math.clamp(
@@ -153,13 +196,10 @@ public final class SearchService {
                     tasks.subList(index * tasks.size() / sliceCount, (index + 1) * tasks.size() / sliceCount);
             searches.add(() -> ShardSearcher.runTasks(slice));
         }
-        queue.checkAdmission();
+
         CompletableFuture<List<SearchResult>> results = queue.startSearch(searches.getFirst());
         for (Scheduler.Work<List<SearchResult>> search : searches.subList(1, sliceCount)) {
-            results = results.thenCombine(
-                    queue.startSearch(search),
-                    (first, second) ->
-                            Stream.concat(first.stream(), second.stream()).toList());
+            results = results.thenCombine(queue.startSearch(search), SearchService::concatenateResults);
         }
         return results;
     }

@@ -17,6 +17,8 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
@@ -45,6 +47,7 @@ public final class ShardCache {
     private final BlobStore store;
     private final ShardRoles roles;
     private final long budgetBytes;
+    private final MemoryBudget.Reservation reservation;
     private final Memoizer<String, Boolean> openings = new Memoizer<>();
     private final Map<String, Entry> entries = new TreeMap<>();
 
@@ -54,7 +57,8 @@ public final class ShardCache {
         this.roles = roles;
         this.node = node;
         this.store = store;
-        this.budgetBytes = node.settings().memoryBytes() / 7 * 3;
+        this.budgetBytes = node.memory().getLimitBytes(MemoryPool.SHARD_CACHE);
+        this.reservation = node.memory().openReservation(MemoryPool.SHARD_CACHE);
     }
 
     /** Runs {@code search} on the named shards, which stay open until it returns. */
@@ -141,7 +145,8 @@ public final class ShardCache {
 
     private boolean fitsCodes(String name, long codeBytes) {
         double share = roles.isPreferred(name) ? SERVING_CODE_SHARE : roles.isPublished(name) ? OTHER_CODE_SHARE : 0;
-        return getResidentBytes() + codeBytes <= budgetBytes * share;
+        long totalBytes = getResidentBytes() + codeBytes;
+        return totalBytes <= budgetBytes * share && reservation.canResize(totalBytes);
     }
 
     private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {
@@ -271,8 +276,16 @@ public final class ShardCache {
         return residentBytes;
     }
 
-    private synchronized void addResidentBytes(long byteCount) {
-        residentBytes += byteCount;
+    /** Shrinking the reservation can start waiting searches, so it happens outside the monitor. */
+    private void addResidentBytes(long byteCount) {
+        synchronized (this) {
+            residentBytes += byteCount;
+        }
+        long reportedBytes;
+        do {
+            reportedBytes = getResidentBytes();
+            reservation.forceResize(reportedBytes);
+        } while (reportedBytes != getResidentBytes());
     }
 
     private static final class Entry {

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
 
@@ -19,19 +20,21 @@ import org.gngtree.cluster.runtime.Transport;
 public final class Rpc {
     private static final Codec<ErrorReply> ERROR_CODEC = Codec.createCbor(ErrorReply.class);
     private static final byte ERROR_MARKER = 1;
-    private static final long MAX_QUEUED_BULK_BYTES = 48 << 20;
+    private static final long MAX_QUEUED_BYTES = 48 << 20;
     private static final int MAX_PRODUCER_COUNT = 8;
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final String localAddress;
     private final Transport transport;
     private final Tasks tasks;
+    private final long maxQueuedBytes;
     private final Semaphore replyPermits = new Semaphore(MAX_PRODUCER_COUNT, true);
     private final TrafficMeter trafficMeter = new TrafficMeter();
 
     private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
 
-    public Rpc(String localAddress, Transport transport, Tasks tasks) {
+    public Rpc(String localAddress, Transport transport, Tasks tasks, long heapBytes) {
+        this.maxQueuedBytes = Math.min(MAX_QUEUED_BYTES, (long) (heapBytes * MemoryPool.SEND_QUEUE_FRACTION));
         this.localAddress = localAddress;
         this.transport = transport;
         this.tasks = tasks;
@@ -43,11 +46,26 @@ public final class Rpc {
      */
     public <R> R produceBulkReply(Supplier<R> producer) {
         return Tasks.runWithPermit(replyPermits, () -> {
-            while (transport.getQueuedBytes(Transport.Lane.BULK) > MAX_QUEUED_BULK_BYTES) {
-                tasks.sleep(QUEUE_POLL_INTERVAL);
-            }
+            watchSendQueues(Transport.Lane.BULK).join();
             return producer.get();
         });
+    }
+
+    /** Waits until the send queues have room for a reply with {@code purpose}. */
+    public void awaitSendQueues(RpcMethod.Purpose purpose) {
+        watchSendQueues(purpose.lane).join();
+    }
+
+    /** Returns a future that completes once the send queues of {@code lane} have room. A silent peer's queue is discarded. */
+    CompletableFuture<Boolean> watchSendQueues(Transport.Lane lane) {
+        return transport.getQueuedBytes(lane) <= maxQueuedBytes
+                ? CompletableFuture.completedFuture(true)
+                : tasks.forkTask(() -> {
+                    while (transport.getQueuedBytes(lane) > maxQueuedBytes) {
+                        tasks.sleep(QUEUE_POLL_INTERVAL);
+                    }
+                    return true;
+                });
     }
 
     public TrafficMeter getTrafficMeter() {

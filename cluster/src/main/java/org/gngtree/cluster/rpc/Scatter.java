@@ -99,7 +99,12 @@ public final class Scatter<I, R> {
 
     /** Passes each reply to {@code sink} on the calling thread. Throws if no replica can serve some item. */
     public void streamReplies(List<I> items, Consumer<R> sink) {
-        new Execution(sink).run(items);
+        Execution execution = new Execution(sink);
+        try {
+            execution.run(items);
+        } finally {
+            execution.mailbox.abandonCalls();
+        }
     }
 
     /** Returns the replies in no particular order. */

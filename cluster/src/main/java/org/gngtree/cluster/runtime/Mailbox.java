@@ -1,6 +1,9 @@
 package org.gngtree.cluster.runtime;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,6 +20,10 @@ import org.gngtree.api.ApiException;
 public final class Mailbox {
     private final Scheduler scheduler;
     private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
+    /** The callbacks of running calls. A call refers to them only through this map, so that they can be discarded. */
+    private final Map<Long, Runnable> callbacks = new HashMap<>();
+
+    private long nextCallId;
     private final Semaphore eventCount = new Semaphore(0);
     private CompletableFuture<Void> timer = CompletableFuture.completedFuture(null);
 
@@ -31,8 +38,23 @@ public final class Mailbox {
 
     /** Runs one of the two callbacks inside {@link #runUntil} once {@code call} has completed. */
     public <R> void watchCall(CompletableFuture<R> call, Consumer<R> onSuccess, Consumer<ApiException> onFailure) {
-        call.whenComplete((result, error) -> postEvent(
-                error == null ? () -> onSuccess.accept(result) : () -> onFailure.accept(Tasks.toApiException(error))));
+        long callId = nextCallId++;
+        callbacks.put(callId, () -> {
+            Throwable error = call.handle((_, failure) -> failure).join();
+            if (error == null) {
+                onSuccess.accept(call.join());
+            } else {
+                onFailure.accept(Tasks.toApiException(error));
+            }
+        });
+        call.whenComplete((_, _) ->
+                postEvent(() -> Objects.requireNonNull(callbacks.remove(callId)).run()));
+    }
+
+    /** Ends the use of this mailbox. Calls that still run then keep neither their replies nor the callbacks' state in memory. */
+    public void abandonCalls() {
+        callbacks.clear();
+        events.clear();
     }
 
     /** Runs callbacks, and {@code onTick} periodically, until {@code isDone} holds or one of them throws. */

@@ -1,12 +1,8 @@
 package org.gngtree.cluster.storage;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
@@ -15,9 +11,11 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.PiecePipeline;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 
@@ -27,7 +25,6 @@ public final class BlobTransfer {
             RpcMethod.defineBulk("blob.read", RpcMethod.Purpose.REPLICATION, ReadRequest.class);
     private static final RpcMethod<FetchRequest, Boolean> FETCH = RpcMethod.define(
             "blob.fetch", RpcMethod.Purpose.REPLICATION, RpcMethod.LONG_TIMEOUT, FetchRequest.class, Boolean.class);
-    private static final int PIPELINE_DEPTH = 3;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -80,12 +77,17 @@ public final class BlobTransfer {
     }
 
     private boolean copyToStore(Blob blob, String source) {
+        int pieceBytes = node.settings().transferBytes();
         try (TemporaryFile file = store.createTemporaryFile(blob.size())) {
-            streamPieces(
-                    blob,
-                    node.settings().transferBytes(),
-                    (position, length) -> readPiece(source, blob, position, length),
-                    file::appendBytes);
+            try (var _ = node.memory()
+                    .reserveBytes(MemoryPool.TRANSFERS, PiecePipeline.estimateBytes(blob.size(), pieceBytes))) {
+                PiecePipeline.streamPieces(
+                        node.tasks(),
+                        blob.size(),
+                        pieceBytes,
+                        (position, length) -> readPiece(source, blob, position, length),
+                        file::appendBytes);
+            }
             if (!file.matchesBlob(blob)) {
                 throw reportCorruptSource(blob, source);
             }
@@ -108,9 +110,9 @@ public final class BlobTransfer {
     }
 
     /** Returns the contents of a small blob whose pieces {@code reader} provides, or empty if their checksum is wrong. */
-    Optional<byte[]> assembleBytes(Blob blob, int pieceBytes, PieceReader reader) {
+    Optional<byte[]> assembleBytes(Blob blob, int pieceBytes, PiecePipeline.PieceReader reader) {
         ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(blob.size()));
-        streamPieces(blob, pieceBytes, reader, contents::put);
+        PiecePipeline.streamPieces(node.tasks(), blob.size(), pieceBytes, reader, contents::put);
         CRC32C checksum = new CRC32C();
         checksum.update(contents.flip());
         return (int) checksum.getValue() == blob.checksum() ? Optional.of(contents.array()) : Optional.empty();
@@ -122,32 +124,12 @@ public final class BlobTransfer {
         return new ApiException(ErrorCode.UNAVAILABLE, "the copy of " + blob.name() + " on " + source + " is corrupt");
     }
 
-    private void streamPieces(Blob blob, int pieceBytes, PieceReader reader, Consumer<ByteBuffer> sink) {
-        Queue<CompletableFuture<ByteBuffer>> pending = new ArrayDeque<>();
-        for (long position = 0; position < blob.size() || !pending.isEmpty(); ) {
-            if (position < blob.size() && pending.size() < PIPELINE_DEPTH) {
-                long start = position;
-                int length = (int) Math.min(pieceBytes, blob.size() - position);
-                pending.add(node.tasks().forkTask(() -> reader.readPiece(start, length)));
-                position += length;
-            } else {
-                sink.accept(Tasks.joinUnwrapped(pending.remove()));
-            }
-        }
-    }
-
     private ByteBuffer readLocalPiece(ReadRequest request) {
         return store.streamBlob(request.name(), Scheduler.WorkClass.DISK, source -> {
             ByteBuffer piece = Codec.allocateBulk(request.length());
             source.readFully(request.position(), piece);
             return piece;
         });
-    }
-
-    /** Provides a range of a blob. */
-    @FunctionalInterface
-    interface PieceReader {
-        ByteBuffer readPiece(long position, int length);
     }
 
     private record ReadRequest(String name, long position, int length) implements TrafficMeter.Metered {

@@ -14,7 +14,7 @@ class QueryAdmissionTest {
     private static final Duration LONG_BACKLOG = Duration.ofSeconds(3);
 
     private final ManualScheduler scheduler = new ManualScheduler();
-    private final QueryAdmission admission = new QueryAdmission(scheduler, 1L << 30);
+    private final QueryAdmission admission = new QueryAdmission(scheduler);
 
     @Test
     void admitsABurstAfterAnIdlePeriod() {
@@ -60,19 +60,9 @@ class QueryAdmissionTest {
             for (int index = 0; index < 100; index++) {
                 assertThatThrownBy(() -> admission.runInteractiveSearch(failingSearch))
                         .hasMessage("injected failure");
-                assertThatThrownBy(() -> admission.runLargeSearch(failingSearch))
-                        .hasMessage("injected failure");
             }
             holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
         });
-    }
-
-    @Test
-    void largeSearchesHaveTheirOwnLimit() {
-        admission.runLargeSearch(() -> admission.runLargeSearch(() -> {
-            assertThatThrownBy(() -> admission.runLargeSearch(() -> {})).hasMessageContaining("large answers");
-            assertThat(isAdmitted()).isTrue();
-        }));
     }
 
     /** Runs {@code action} while {@code requestCount} more requests are running. */

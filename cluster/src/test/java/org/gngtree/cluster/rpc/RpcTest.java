@@ -23,7 +23,7 @@ class RpcTest {
     @AutoClose
     private final SystemScheduler scheduler = new SystemScheduler();
 
-    private final Rpc rpc = new Rpc(ADDRESS, new LoopbackTransport(), new Tasks(scheduler));
+    private final Rpc rpc = new Rpc(ADDRESS, new LoopbackTransport(), new Tasks(scheduler), 1L << 30);
 
     @BeforeEach
     void startListening() {

@@ -104,7 +104,7 @@ class NettyTransportTest {
 
         try (SystemScheduler scheduler = new SystemScheduler()) {
             Tasks tasks = new Tasks(scheduler);
-            Rpc rpc = new Rpc(server.address(), server.transport(), tasks);
+            Rpc rpc = new Rpc(server.address(), server.transport(), tasks, 1L << 30);
             CompletableFuture<Long> queuedBytes = tasks.forkTask(
                     () -> rpc.produceBulkReply(() -> server.transport().getQueuedBytes(Lane.BULK)));
             assertThat(tasks.awaitDone(queuedBytes, Duration.ofMillis(300))).isFalse();

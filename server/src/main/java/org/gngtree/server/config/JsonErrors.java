@@ -75,7 +75,7 @@ public final class JsonErrors {
             case "double", "Double" -> "a number";
             case "boolean", "Boolean" -> "true or false";
             case "double[]" -> "an array of numbers";
-            case "List", "ArrayList" -> "an array";
+            case "List", "ArrayList", "PackedStringList" -> "an array";
             case "String" -> "a string";
             case "UUID" -> "a UUID";
             default -> "an object";

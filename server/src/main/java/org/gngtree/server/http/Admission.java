@@ -1,35 +1,84 @@
 package org.gngtree.server.http;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.ImportSession;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
 
-/** Enforces {@link ApiLimits}. Each class of requests has its own limit, so that one cannot displace another. */
+/**
+ * Enforces {@link ApiLimits}, and gives each request its memory. Each class of requests has its own limit, so that one
+ * cannot displace another. Slow clients keep what they hold only while no other request is refused.
+ */
 final class Admission {
+    /** A response that holds more counts against {@link ApiLimits#maxLargeResponseCount}. */
+    private static final long MAX_SMALL_RESPONSE_BYTES = 64 << 10;
+
+    private final MemoryBudget budget;
+    private final Duration maxClientLag;
     private final Limit queries;
     private final Limit adminRequests;
     private final Limit uploads;
-    private final Limit uploadBytes;
+    private final Limit largeResponses;
+    private final Map<ClientPace, Request> admittedRequests = new ConcurrentHashMap<>();
 
-    Admission(ApiLimits limits) {
+    Admission(ApiLimits limits, MemoryBudget budget) {
+        this.budget = budget;
+        maxClientLag = limits.maxClientLag();
         queries = new Limit(limits.maxQueryCount(), "concurrent queries");
         adminRequests = new Limit(limits.maxAdminCount(), "concurrent administrative requests");
         uploads = new Limit(limits.maxUploadCount(), "concurrent chunk uploads");
-        uploadBytes = new Limit(limits.maxUploadBytes(), "bytes in concurrent chunk uploads");
+        largeResponses = new Limit(limits.maxLargeResponseCount(), "concurrent large responses");
     }
 
     /** Runs {@code handler}, or throws {@link ErrorCode#OVERLOADED}. */
-    void runAdmitted(Route.LoadClass loadClass, HttpExchange exchange, Runnable handler) {
-        switch (loadClass) {
-            case QUERY -> queries.runWithPermits(1, handler);
-            case ADMIN -> adminRequests.runWithPermits(1, handler);
-            case UPLOAD -> {
-                int byteCount = exchange.getMaxBodyBytes(ImportSession.MAX_CHUNK_BYTES);
-                uploads.runWithPermits(1, () -> uploadBytes.runWithPermits(byteCount, handler));
+    void runAdmitted(Route.LoadClass loadClass, Request request, BiConsumer<RequestMemory, ClientPace> handler) {
+        MemoryPool pool = loadClass == Route.LoadClass.UPLOAD ? MemoryPool.UPLOADS : MemoryPool.SMALL_REQUESTS;
+        var pace = new ClientPace();
+        admittedRequests.put(pace, request);
+        try (var memory = new RequestMemory(budget, pool)) {
+            Runnable task = () -> memory.runAsCurrent(() -> handler.accept(memory, pace));
+            switch (loadClass) {
+                case QUERY -> queries.runWithPermit(task);
+                case ADMIN -> adminRequests.runWithPermit(task);
+                case UPLOAD -> uploads.runWithPermit(task);
+                case UNLIMITED -> task.run();
             }
-            case UNLIMITED -> handler.run();
+        } catch (ApiException error) {
+            if (error.getCode() == ErrorCode.OVERLOADED) {
+                disconnectLaggingClients();
+            }
+            throw error;
+        } finally {
+            admittedRequests.remove(pace);
         }
+    }
+
+    /** Runs {@code sender} for the result of a read, or throws {@link ErrorCode#OVERLOADED}. */
+    void runResponse(RequestMemory memory, Runnable sender) {
+        if (memory.getReservedBytes() > MAX_SMALL_RESPONSE_BYTES) {
+            largeResponses.runWithPermit(sender);
+        } else {
+            sender.run();
+        }
+    }
+
+    private void disconnectLaggingClients() {
+        admittedRequests.forEach((pace, request) -> {
+            if (pace.isLagging(maxClientLag)) {
+                request.getConnectionMetaData()
+                        .getConnection()
+                        .getEndPoint()
+                        .close(new IOException("the client is too slow for an overloaded node"));
+            }
+        });
     }
 
     private static final class Limit {
@@ -41,14 +90,14 @@ final class Admission {
             refusal = "this node is at its limit of %d %s; retry later or on another node".formatted(capacity, unit);
         }
 
-        void runWithPermits(int permitCount, Runnable task) {
-            if (!permits.tryAcquire(permitCount)) {
+        void runWithPermit(Runnable task) {
+            if (!permits.tryAcquire()) {
                 throw new ApiException(ErrorCode.OVERLOADED, refusal);
             }
             try {
                 task.run();
             } finally {
-                permits.release(permitCount);
+                permits.release();
             }
         }
     }

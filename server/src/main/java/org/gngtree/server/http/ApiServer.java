@@ -35,7 +35,7 @@ public final class ApiServer implements AutoCloseable {
                 new Router(createRoutes(api, monitors)),
                 new AccessControl(
                         options.security() == null ? null : options.security().tokens()),
-                new Admission(options.limits()),
+                new Admission(options.limits(), monitors.memory()),
                 new RequestMonitor(monitors)));
     }
 

@@ -1,30 +1,27 @@
 package org.gngtree.server.http;
 
-import java.io.DataInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.gngtree.api.ApiException;
-import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.server.config.JsonErrors;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /** The parameters and the body of one HTTP request. */
 final class HttpExchange implements Exchange {
-    private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
     private final Request request;
     private final Map<String, String> parameters = new LinkedHashMap<>();
     private final InputStream body;
+    private @Nullable RequestBody admittedBody;
 
     HttpExchange(Request request) {
         this.request = request;
@@ -38,6 +35,11 @@ final class HttpExchange implements Exchange {
 
     InputStream getBody() {
         return body;
+    }
+
+    /** Allows the body to be read. */
+    void admitBody(RequestMemory memory, ClientPace pace) {
+        admittedBody = new RequestBody(request, body, memory, pace);
     }
 
     /** Refuses other query parameters, because ignoring a misspelled one would change the meaning of the request. */
@@ -108,46 +110,12 @@ final class HttpExchange implements Exchange {
 
     @Override
     public <T> T readJson(Class<T> type, int limitBytes) {
-        byte[] json = readBody(limitBytes);
-        try {
-            T value = ApiJson.MAPPER.readValue(isBlank(json) ? EMPTY_OBJECT : json, type);
-            if (value == null) {
-                throw createInvalid("request body: the document must be a JSON object, not null");
-            }
-            return value;
-        } catch (JacksonException exception) {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST, "request body: " + JsonErrors.describeError(exception), exception);
-        }
-    }
-
-    /** Returns the Content-Length, or {@code limitBytes} if it is unknown. Refuses a greater length. */
-    int getMaxBodyBytes(int limitBytes) {
-        long length = request.getLength();
-        if (length > limitBytes) {
-            throw createTooLarge(limitBytes);
-        }
-        return length < 0 ? limitBytes : (int) length;
+        return Objects.requireNonNull(admittedBody).readJson(type, limitBytes);
     }
 
     @Override
     public byte[] readBody(int limitBytes) {
-        int maxBytes = getMaxBodyBytes(limitBytes);
-        try {
-            if (request.getLength() >= 0) {
-                byte[] bytes = new byte[maxBytes];
-                new DataInputStream(body).readFully(bytes);
-                return bytes;
-            }
-            byte[] bytes = body.readNBytes(limitBytes + 1);
-            if (bytes.length > limitBytes) {
-                throw createTooLarge(limitBytes);
-            }
-            return bytes;
-        } catch (IOException exception) {
-            // A stalled or broken connection is transient, so the error is retryable.
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the request body is incomplete: " + exception, exception);
-        }
+        return Objects.requireNonNull(admittedBody).readBytes(limitBytes);
     }
 
     private <T> T parseParameter(String name, Function<String, T> parser, String expectedType) {
@@ -162,21 +130,7 @@ final class HttpExchange implements Exchange {
         }
     }
 
-    private static boolean isBlank(byte[] bytes) {
-        for (byte character : bytes) {
-            if (!Character.isWhitespace(character)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     private static ApiException createInvalid(String message) {
         return new ApiException(ErrorCode.INVALID_REQUEST, message);
-    }
-
-    private static ApiException createTooLarge(int limitBytes) {
-        return new ApiException(
-                ErrorCode.REQUEST_TOO_LARGE, "the request body exceeds the limit of %d bytes".formatted(limitBytes));
     }
 }

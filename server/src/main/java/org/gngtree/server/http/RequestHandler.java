@@ -56,6 +56,12 @@ final class RequestHandler extends Handler.Abstract {
                         request.getMethod(), request.getHttpURI().getPath(), exchange.getParameters());
                 serveRoute(route, exchange, request, response);
             } catch (ApiException error) {
+                if (response.isCommitted()) {
+                    // The connection ends without the last chunk, so the client cannot mistake the part for a whole
+                    // answer.
+                    throw new IOException(
+                            "the response failed after its status was sent: " + error.getMessage(), error);
+                }
                 problems.sendProblem(response, exchange.getBody(), error);
             }
             callback.succeeded();
@@ -72,10 +78,18 @@ final class RequestHandler extends Handler.Abstract {
         try {
             accessControl.checkAccess(request, caller, route.role());
             exchange.parseQueryParameters(route.queryParameters());
-            admission.runAdmitted(route.loadClass(), exchange, () -> {
+            admission.runAdmitted(route.loadClass(), request, (memory, pace) -> {
+                exchange.admitBody(memory, pace);
                 Object result = runOperation(route, exchange);
-                monitor.recordSuccess(call, result);
-                sendResult(route, result, response);
+                Runnable sender = () -> {
+                    monitor.recordSuccess(call, result);
+                    sendResult(route, result, response, pace);
+                };
+                if (route.changesState()) {
+                    sender.run();
+                } else {
+                    admission.runResponse(memory, sender);
+                }
             });
         } catch (ApiException error) {
             monitor.recordFailure(call, error.getCode());
@@ -95,7 +109,7 @@ final class RequestHandler extends Handler.Abstract {
     }
 
     /** Streams JSON, so that a large answer is not held twice. A small one leaves in a single write. */
-    private static void sendResult(Route route, @Nullable Object result, Response response) {
+    private static void sendResult(Route route, @Nullable Object result, Response response, ClientPace pace) {
         response.setStatus(route.successStatus());
         try {
             if (result instanceof byte[] document) {
@@ -106,8 +120,13 @@ final class RequestHandler extends Handler.Abstract {
                 Content.Sink.write(response, true, ByteBuffer.wrap(document));
             } else if (route.successStatus() != 204) {
                 response.getHeaders().add(JSON_CONTENT);
-                ApiJson.MAPPER.writeValue(new ResponseStream(response), result);
+                var body = new ResponseStream(response, pace);
+                ApiJson.MAPPER.writeValue(body, result);
+                body.finishBody();
             }
+        } catch (JacksonException exception) {
+            // A result may fetch its labels while it is written.
+            throw exception.getCause() instanceof ApiException fetchError ? fetchError : exception;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -20,6 +20,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.api.QueryStatistics;
 import org.gngtree.cluster.monitor.QueryCounters;
+import org.gngtree.cluster.runtime.MemoryBudget;
 
 /**
  * Renders the metrics of a node in the Prometheus text format.
@@ -46,6 +47,7 @@ public final class MetricsExporter {
                     .forEach(binder -> binder.bindTo(registry));
             addRequestMetrics(registry, monitors);
             var gauges = new Gauges(registry);
+            monitors.memory().listUsage().forEach(usage -> addMemoryMetrics(gauges, usage));
             NodeStatus node = api.getNodeStatus();
             gauges.addFlag(
                     "gngtree.node.ready", "Whether the node has the current catalog and is registered", node.ready());
@@ -79,6 +81,20 @@ public final class MetricsExporter {
                 .description("Audit entries that were not written")
                 .register(registry)
                 .increment((double) monitors.auditLog().getDroppedEntryCount());
+    }
+
+    private static void addMemoryMetrics(Gauges gauges, MemoryBudget.Usage usage) {
+        String[] tags = {"pool", usage.poolName()};
+        gauges.addValue(
+                "gngtree.memory.reserved.bytes", "The heap reserved in a memory pool", usage.reservedBytes(), tags);
+        gauges.addValue("gngtree.memory.limit.bytes", "The limit of a memory pool", usage.limitBytes(), tags);
+        gauges.addValue(
+                "gngtree.memory.waiters", "Reservations that wait for a memory pool", usage.waiterCount(), tags);
+        Counter.builder("gngtree.memory.refusals")
+                .description("Reservations that a memory pool refused")
+                .tags(tags)
+                .register(gauges.registry())
+                .increment((double) usage.refusalCount());
     }
 
     private static HistogramSnapshot createLatencyHistogram(QueryStatistics.Node queries) {

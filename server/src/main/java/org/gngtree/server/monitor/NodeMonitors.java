@@ -2,6 +2,8 @@ package org.gngtree.server.monitor;
 
 import java.nio.file.Path;
 import org.gngtree.cluster.monitor.QueryCounters;
+import org.gngtree.cluster.runtime.MemoryBudget;
 
-/** The recorders of one node, and the data directory whose file system the metrics describe. */
-public record NodeMonitors(QueryCounters queries, RequestCounters requests, AuditLog auditLog, Path dataDirectory) {}
+/** The recorders and the memory budget of one node, and the data directory whose file system the metrics describe. */
+public record NodeMonitors(
+        QueryCounters queries, RequestCounters requests, AuditLog auditLog, MemoryBudget memory, Path dataDirectory) {}

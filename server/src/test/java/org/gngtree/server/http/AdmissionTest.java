@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.server.config.NodeAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,7 +55,11 @@ class AdmissionTest {
 
     @Test
     void limitsUploadsByTheirTotalSize() throws Exception {
-        try (var fixture = new ApiFixture(null, new ApiLimits(1, 1, 8, ImportSession.MAX_CHUNK_BYTES + 4))) {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            MemoryBudget budget = fixture.monitors.memory();
+            budget.reserveBytes(
+                    MemoryPool.UPLOADS,
+                    budget.getLimitBytes(MemoryPool.UPLOADS) - ImportSession.MAX_CHUNK_BYTES - (32 << 10));
             holdRequests(fixture, UPLOAD, ImportSession.MAX_CHUNK_BYTES, 1);
 
             // The client must receive each refusal although the server does not use the body that is being sent.
@@ -62,7 +68,7 @@ class AdmissionTest {
                         fixture.startRequest(UPLOAD, createBody(ImportSession.MAX_CHUNK_BYTES))
                                 .join(),
                         ErrorCode.OVERLOADED,
-                        "bytes in concurrent chunk uploads");
+                        "memory pool 'uploads'");
             }
             holdRequests(fixture, UPLOAD, 4, 1);
             releaseRequests();

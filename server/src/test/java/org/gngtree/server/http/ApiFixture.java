@@ -30,7 +30,9 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Problem;
 import org.gngtree.cluster.monitor.QueryCounters;
+import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.system.NodeCredentials;
+import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.monitor.AuditLog;
 import org.gngtree.server.monitor.NodeMonitors;
@@ -39,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link ApiServer} on a free loopback port over a fake {@link ClusterApi} that records its calls. */
 final class ApiFixture implements AutoCloseable {
-    static final ApiLimits DEFAULT_LIMITS = ApiLimits.createDefault(3L << 30);
+    static final ApiLimits DEFAULT_LIMITS = ApiLimits.DEFAULT;
+    static final long HEAP_BYTES = 1L << 30;
 
     /** Each call as the method name followed by the JSON of its arguments. */
     final List<String> calls = new CopyOnWriteArrayList<>();
@@ -53,6 +56,7 @@ final class ApiFixture implements AutoCloseable {
     final Path auditDirectory = Files.createTempDirectory("gngtree-audit-");
     final NodeMonitors monitors;
 
+    private final SystemScheduler scheduler = new SystemScheduler();
     private final ApiServer server;
     private final HttpClient client;
     private final String endpoint;
@@ -71,6 +75,7 @@ final class ApiFixture implements AutoCloseable {
                 new QueryCounters("worker-0"),
                 new RequestCounters(),
                 AuditLog.start(auditDirectory, AuditLog.DEFAULT_MAX_FILE_BYTES),
+                new MemoryBudget(scheduler, HEAP_BYTES),
                 auditDirectory);
         server = ApiServer.start(api, monitors, new HttpOptions(NodeAddress.LOOPBACK_HOST, 0, security, limits));
         endpoint = (security == null ? "http://" : "https://") + NodeAddress.LOOPBACK_HOST + ":" + server.getPort();
@@ -116,6 +121,7 @@ final class ApiFixture implements AutoCloseable {
     public void close() {
         client.shutdownNow();
         server.close();
+        scheduler.close();
         monitors.auditLog().close();
         Stream.of(auditDirectory.toFile().listFiles()).forEach(File::delete);
         auditDirectory.toFile().delete();

@@ -1,17 +1,15 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /** The time at which a request is abandoned. Closing it releases its timer. */
-final class Deadline implements AutoCloseable {
-    static final Duration MAX_TIMEOUT = Duration.ofSeconds(30);
+public final class Deadline implements AutoCloseable {
+    public static final Duration MAX_TIMEOUT = Duration.ofSeconds(30);
 
     private final Scheduler scheduler;
     private final long startNanoTime;
@@ -20,7 +18,7 @@ final class Deadline implements AutoCloseable {
     private final CompletableFuture<Void> timer;
     private final CompletableFuture<Void> expiry = new CompletableFuture<>();
 
-    Deadline(Scheduler scheduler, Duration timeout, ErrorCode errorCode) {
+    public Deadline(Scheduler scheduler, Duration timeout, ErrorCode errorCode) {
         this.scheduler = scheduler;
         this.startNanoTime = scheduler.getNanoTime();
         this.timeout = timeout;
@@ -34,7 +32,7 @@ final class Deadline implements AutoCloseable {
      * Starts the timeout of a request, which is {@link #MAX_TIMEOUT} if {@code timeoutSeconds} is null. The expiry of a
      * timeout that the client chose is not retryable.
      */
-    static Deadline start(Scheduler scheduler, @Nullable Double timeoutSeconds) {
+    public static Deadline start(Scheduler scheduler, @Nullable Double timeoutSeconds) {
         if (timeoutSeconds == null) {
             return new Deadline(scheduler, MAX_TIMEOUT, ErrorCode.UNAVAILABLE);
         }
@@ -47,28 +45,43 @@ final class Deadline implements AutoCloseable {
         return new Deadline(scheduler, Duration.ofNanos((long) (timeoutSeconds * 1e9)), ErrorCode.DEADLINE_EXCEEDED);
     }
 
-    long getElapsedNanos() {
+    public long getElapsedNanos() {
         return scheduler.getNanoTime() - startNanoTime;
     }
 
     /** Returns a value that is not positive once the deadline has passed. */
-    long getRemainingNanos() {
+    public long getRemainingNanos() {
         return timeout.toNanos() - getElapsedNanos();
     }
 
-    /** Returns a future that fails when the deadline passes. */
-    CompletableFuture<Void> getExpiry() {
+    /** Returns {@code maxWait}, or the remaining time if that is shorter. */
+    public Duration limitWait(Duration maxWait) {
+        return Duration.ofNanos(Math.min(maxWait.toNanos(), getRemainingNanos()));
+    }
+
+    /** Runs a step of the request on another thread than its own. An error of the step fails {@link #getExpiry} too. */
+    public void abortOnFailure(Runnable step) {
+        try {
+            step.run();
+        } catch (ApiException error) {
+            expiry.completeExceptionally(error);
+            throw error;
+        }
+    }
+
+    /** Returns a future that fails when the deadline passes or the request is aborted. */
+    public CompletableFuture<Void> getExpiry() {
         return expiry;
     }
 
-    void checkNotExpired() {
+    public void checkNotExpired() {
         if (getRemainingNanos() <= 0) {
             throw createError();
         }
     }
 
     /** Runs {@code task}, which may block for any time, on another thread, and waits for it until the deadline. */
-    <T> T runInTime(Supplier<T> task) {
+    public <T> T runInTime(Supplier<T> task) {
         CompletableFuture<T> result = new Tasks(scheduler).forkTask(task);
         Tasks.joinUnwrapped(CompletableFuture.anyOf(result, expiry));
         return result.join();

@@ -1,0 +1,71 @@
+package org.gngtree.cluster.rpc;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+
+/**
+ * Admits the searches and label reads that other nodes request, by their estimated memory. Each caller bounds only its own
+ * calls, so without this the heap of a worker would grow with the number of its peers. No method blocks.
+ */
+public final class ReplyAdmission {
+    /** Such messages and replies are bounded by the timeouts of their queues, and are never refused for their size. */
+    private static final long MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+
+    private static final int MIN_SMALL_SEARCH_COUNT = 16;
+
+    private final MemoryBudget budget;
+    private final Rpc rpc;
+
+    public ReplyAdmission(MemoryBudget budget, Rpc rpc) {
+        this.budget = budget;
+        this.rpc = rpc;
+    }
+
+    /** Returns how long a call with {@code purpose} may wait for memory or for a thread. */
+    public static Duration getMaxWait(RpcMethod.Purpose purpose) {
+        return Duration.ofSeconds(purpose == RpcMethod.Purpose.QUERY ? 2 : 10);
+    }
+
+    /** Counts a received message until the future of {@code handler} completes, or refuses it at once. */
+    public <R> CompletableFuture<R> holdMessage(long byteCount, Supplier<CompletableFuture<R>> handler) {
+        MemoryBudget.Reservation reservation = budget.openReservation(MemoryPool.QUERY_MESSAGES);
+        if (byteCount <= MAX_SMALL_MESSAGE_BYTES) {
+            reservation.forceResize(byteCount);
+        } else if (!reservation.tryResize(byteCount)) {
+            throw budget.recordRefusal(MemoryPool.QUERY_MESSAGES, byteCount);
+        }
+        return startWithReservation(reservation, CompletableFuture.completedFuture(null), handler);
+    }
+
+    /** Starts {@code producer} once its memory is reserved and the send queues have room for its reply. */
+    public <R> CompletableFuture<R> startReply(
+            RpcMethod.Purpose purpose, Cost cost, Supplier<CompletableFuture<R>> producer) {
+        return budget.startReservation(selectPool(purpose, cost), cost.peakBytes, getMaxWait(purpose))
+                .thenCompose(reservation -> startWithReservation(
+                        reservation,
+                        cost.replyBytes > MAX_SMALL_MESSAGE_BYTES
+                                ? rpc.watchSendQueues(purpose.lane)
+                                : CompletableFuture.completedFuture(null),
+                        producer));
+    }
+
+    private MemoryPool selectPool(RpcMethod.Purpose purpose, Cost cost) {
+        if (purpose != RpcMethod.Purpose.QUERY) {
+            return MemoryPool.BACKGROUND_SEARCHES;
+        }
+        return cost.peakBytes <= budget.getLimitBytes(MemoryPool.SMALL_SEARCHES) / MIN_SMALL_SEARCH_COUNT
+                ? MemoryPool.SMALL_SEARCHES
+                : MemoryPool.BATCH_SEARCHES;
+    }
+
+    private static <R> CompletableFuture<R> startWithReservation(
+            MemoryBudget.Reservation reservation, CompletableFuture<?> readiness, Supplier<CompletableFuture<R>> task) {
+        return readiness.thenCompose(_ -> task.get()).whenComplete((_, _) -> reservation.close());
+    }
+
+    /** Upper estimates of the heap that producing a reply takes, and of the size of the reply. */
+    public record Cost(long peakBytes, long replyBytes) {}
+}

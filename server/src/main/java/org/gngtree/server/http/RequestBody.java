@@ -1,0 +1,171 @@
+package org.gngtree.server.http;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import org.eclipse.jetty.server.Request;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.label.PackedStringList;
+import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.server.config.JsonErrors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+
+/** Reads and parses the body of one request, and counts each allocation in the request's memory before making it. */
+final class RequestBody {
+    private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
+    /** Labels take up to two bytes per byte of JSON once parsed, and one more when they are encoded. */
+    private static final int LABEL_COPY_COUNT = 3;
+
+    /** Up to this length, a label that is too long gets the error that names its size. */
+    private static final int MAX_PARSED_LABEL_LENGTH = 16 * ChunkLabels.MAX_LABEL_BYTES;
+
+    private static final JsonMapper LABEL_MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(MAX_PARSED_LABEL_LENGTH)
+                            .build())
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .addModule(new SimpleModule().addAbstractTypeMapping(List.class, PackedStringList.class))
+            .build();
+
+    private final long contentLength;
+    private final InputStream input;
+    private final RequestMemory memory;
+    private final ClientPace pace;
+
+    RequestBody(Request request, InputStream input, RequestMemory memory, ClientPace pace) {
+        this.contentLength = request.getLength();
+        this.input = input;
+        this.memory = memory;
+        this.pace = pace;
+    }
+
+    byte[] readBytes(int limitBytes) {
+        try {
+            if (contentLength < 0) {
+                // readAllBytes collects blocks and then copies them.
+                return openStream(limitBytes, 2).readAllBytes();
+            }
+            var stream = new DataInputStream(openStream(limitBytes, 1));
+            byte[] bytes = new byte[(int) contentLength];
+            stream.readFully(bytes);
+            return bytes;
+        } catch (IOException exception) {
+            throw createIncomplete(exception);
+        }
+    }
+
+    <T> T readJson(Class<T> type, int limitBytes) {
+        try {
+            T value = type == ChunkLabels.class
+                    ? LABEL_MAPPER.readValue(openStream(limitBytes, LABEL_COPY_COUNT), type)
+                    : parseJson(readBytes(limitBytes), type);
+            if (value == null) {
+                throw createInvalid("the document must be a JSON object, not null", null);
+            }
+            return value;
+        } catch (JacksonException exception) {
+            if (exception.getCause() instanceof ApiException readError) {
+                throw readError;
+            }
+            throw createInvalid(
+                    type == ChunkLabels.class && exception instanceof StreamConstraintsException
+                            ? "each label must be a string of at most " + ChunkLabels.MAX_LABEL_BYTES + " bytes"
+                            : JsonErrors.describeError(exception),
+                    exception);
+        }
+    }
+
+    private <T> @Nullable T parseJson(byte[] json, Class<T> type) {
+        long parsedBytes = estimateParsedBytes(json);
+        memory.reserveAhead(parsedBytes, RequestMemory.MAX_WAIT);
+        memory.addBytes(parsedBytes);
+        return ApiJson.MAPPER.readValue(isBlank(json) ? EMPTY_OBJECT : json, type);
+    }
+
+    /** The parsed size depends on the number of values more than on the length: {@code {},} becomes a whole record. */
+    private static long estimateParsedBytes(byte[] json) {
+        long byteCount = 0;
+        for (byte character : json) {
+            byteCount += switch (character) {
+                case '{', '[' -> 128;
+                case '"' -> 32;
+                case ',' -> 20;
+                default -> Character.BYTES;
+            };
+        }
+        return byteCount;
+    }
+
+    /** Returns the body as a stream that counts {@code copyCount} bytes of memory for each byte. */
+    private InputStream openStream(int limitBytes, int copyCount) {
+        checkSize(contentLength, limitBytes);
+        // Nothing has been transferred yet, so the client loses least by trying another node at once.
+        memory.reserveAhead(Math.max(0, contentLength) * copyCount, Duration.ZERO);
+        return new InputStream() {
+            private long totalBytes;
+
+            @Override
+            public int read() {
+                byte[] value = new byte[1];
+                return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
+            }
+
+            @Override
+            public int read(byte[] destination, int offset, int length) {
+                try {
+                    int byteCount = pace.timeTransfer(() -> input.read(destination, offset, length));
+                    if (byteCount > 0) {
+                        totalBytes += byteCount;
+                        checkSize(totalBytes, limitBytes);
+                        memory.addBytes((long) byteCount * copyCount);
+                    }
+                    return byteCount;
+                } catch (IOException exception) {
+                    throw createIncomplete(exception);
+                }
+            }
+        };
+    }
+
+    private static boolean isBlank(byte[] bytes) {
+        for (byte character : bytes) {
+            if (!Character.isWhitespace(character)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void checkSize(long byteCount, int limitBytes) {
+        if (byteCount > limitBytes) {
+            throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the request body exceeds the limit of %d bytes".formatted(limitBytes));
+        }
+    }
+
+    private static ApiException createInvalid(String problem, @Nullable Throwable cause) {
+        return new ApiException(ErrorCode.INVALID_REQUEST, "request body: " + problem, cause);
+    }
+
+    /** A stalled or broken connection is transient, so the error is retryable. */
+    private static ApiException createIncomplete(IOException cause) {
+        return new ApiException(ErrorCode.UNAVAILABLE, "the request body is incomplete: " + cause, cause);
+    }
+}
