@@ -24,6 +24,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
+| | [lost-history](lost-history.md) | Content-named builds, and stopping when the catalog has lost commands |
 | | [transport](transport.md) | Framing and TLS |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
