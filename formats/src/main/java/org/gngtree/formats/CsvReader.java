@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,8 +20,7 @@ final class CsvReader extends RecordReader {
     private final CsvRecords records;
     private final boolean checksQuotedLines;
 
-    /** Whether a record that starts with {@code #} cannot be a row, because column 1 holds numbers. */
-    private final boolean skipsComments;
+    private final BitSet vectorColumns = new BitSet();
 
     private List<String> lastFields = List.of();
     private long recordCount;
@@ -30,7 +30,7 @@ final class CsvReader extends RecordReader {
         this.layout = layout;
         setColumns(layout.columns());
         checksQuotedLines = options.hasQuotes() == null;
-        skipsComments = Arrays.stream(layout.columns().vectorIndexes()).anyMatch(index -> index == 0);
+        Arrays.stream(layout.columns().vectorIndexes()).forEach(vectorColumns::set);
         records = new CsvRecords(TextInput.openStream(input), layout.separator(), options);
     }
 
@@ -106,8 +106,10 @@ final class CsvReader extends RecordReader {
         try {
             for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
                 boolean isPreamble = recordCount++ < layout.preambleRecordCount();
-                boolean isRow = !isPreamble && !(skipsComments && CsvRecords.isComment(fields, layout.separator()));
-                if (checksQuotedLines && hasLineBreak(fields)) {
+                // A row can start with # only if its first column is not a coordinate.
+                boolean isRow =
+                        !isPreamble && !(vectorColumns.get(0) && CsvRecords.isComment(fields, layout.separator()));
+                if (checksQuotedLines && hasLineBreak(fields, isRow)) {
                     checkQuotedLines(fields, isRow ? 1 : 0);
                 }
                 if (isRow) {
@@ -127,9 +129,13 @@ final class CsvReader extends RecordReader {
         return List.of();
     }
 
-    private static boolean hasLineBreak(List<String> fields) {
-        for (String field : fields) {
-            if (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0) {
+    /** Skips the coordinates of a row, in which a line break makes an invalid number. */
+    private boolean hasLineBreak(List<String> fields, boolean isRow) {
+        BitSet skippedColumns = isRow ? vectorColumns : new BitSet();
+        for (int index = skippedColumns.nextClearBit(0);
+                index < fields.size();
+                index = skippedColumns.nextClearBit(index + 1)) {
+            if (fields.get(index).contains("\n") || fields.get(index).contains("\r")) {
                 return true;
             }
         }

@@ -20,6 +20,9 @@ enum ElementType {
 
     static final String DESCRIPTION = "float16, float32, float64 or an integer type";
 
+    /** Fewer elements, as in a row of a narrow HDF5 chunk, do not repay the creation of a buffer view. */
+    private static final int MIN_BULK_COUNT = 16;
+
     private final char kind;
     private final int byteCount;
 
@@ -51,9 +54,10 @@ enum ElementType {
     /** Consumes {@code count} elements of {@code source}, and stores them {@code stride} apart from {@code firstIndex}. */
     void decodeElements(ByteBuffer source, int count, RowBatch batch, int firstIndex, int stride) {
         int endPosition = source.position() + count * byteCount;
-        if (this == FLOAT32 && stride == 1) {
+        boolean isBulk = stride == 1 && count >= MIN_BULK_COUNT;
+        if (this == FLOAT32 && isBulk) {
             batch.setValues(firstIndex, source.asFloatBuffer(), count);
-        } else if (this == FLOAT64 && stride == 1) {
+        } else if (this == FLOAT64 && isBulk) {
             batch.setValues(firstIndex, source.asDoubleBuffer(), count);
         } else {
             for (int index = 0; index < count; index++) {

@@ -136,8 +136,8 @@ final class Hdf5Reader implements RowReader {
         if (contiguousRows != null) {
             contiguousRows.readRows(count, batch);
         } else {
-            for (int index = 0; index < count; index++) {
-                copyChunkedRow(nextRow + index, batch, index * dimension);
+            for (int index = 0; index < count; ) {
+                index += copyChunkedRows(nextRow + index, count - index, batch, index * dimension);
             }
         }
         nextRow += count;
@@ -168,7 +168,8 @@ final class Hdf5Reader implements RowReader {
         }
     }
 
-    private void copyChunkedRow(long row, RowBatch batch, int offset) throws IOException {
+    /** Copies up to {@code maxCount} rows from the chunks that hold {@code row}, and returns their number. */
+    private int copyChunkedRows(long row, int maxCount, RowBatch batch, int offset) throws IOException {
         ChunkedDataset chunked = (ChunkedDataset) matrix;
         int[] shape = chunked.getChunkDimensions();
         long firstRow = row - row % shape[0];
@@ -191,11 +192,17 @@ final class Hdf5Reader implements RowReader {
             }
             firstDecompressedRow = firstRow;
         }
+        int firstIndex = (int) (row - firstRow);
+        int count = Math.min(maxCount, shape[0] - firstIndex);
         for (int column = 0; column < dimension; column += shape[1]) {
             ByteBuffer chunk = decompressedChunks.get(column / shape[1]);
-            chunk.position((int) (row - firstRow) * shape[1] * elementType.getByteCount());
-            elementType.decodeElements(chunk, Math.min(shape[1], dimension - column), batch, offset + column, 1);
+            int columnCount = Math.min(shape[1], dimension - column);
+            for (int index = 0; index < count; index++) {
+                chunk.position((firstIndex + index) * shape[1] * elementType.getByteCount());
+                elementType.decodeElements(chunk, columnCount, batch, offset + index * dimension + column, 1);
+            }
         }
+        return count;
     }
 
     /** The files of ann-benchmarks name their metric in the attribute {@code distance}. */

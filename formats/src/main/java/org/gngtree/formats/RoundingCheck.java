@@ -29,6 +29,7 @@ final class RoundingCheck {
     private static final double FLOAT64_NOISE = 0x1p-46;
 
     private final String location;
+    private final float[] rowValues;
     private final float[] minimums;
     private final float[] maximums;
 
@@ -37,6 +38,7 @@ final class RoundingCheck {
 
     RoundingCheck(String location, int dimension) {
         this.location = location;
+        rowValues = new float[dimension];
         minimums = new float[dimension];
         maximums = new float[dimension];
     }
@@ -63,14 +65,11 @@ final class RoundingCheck {
     }
 
     private void extendBounds(float[] values, int offset) {
+        // The compiler vectorizes the loop only if all its arrays have the same index.
+        System.arraycopy(values, offset, rowValues, 0, rowValues.length);
         for (int axis = 0; axis < minimums.length; axis++) {
-            float value = values[offset + axis];
-            if (value < minimums[axis]) {
-                minimums[axis] = value;
-            }
-            if (value > maximums[axis]) {
-                maximums[axis] = value;
-            }
+            minimums[axis] = Math.min(minimums[axis], rowValues[axis]);
+            maximums[axis] = Math.max(maximums[axis], rowValues[axis]);
         }
     }
 
