@@ -71,6 +71,69 @@ are the Snappy and Zstandard native libraries.
 A number is parsed as float64 and then rounded, like a float64 file and a query's coordinates, so that all three agree.
 The decimal mark is decided per file from the first value that cannot be a thousands group, never per value.
 
+## Ambiguous input
+
+An independent check of 0.1.0 found inputs that gave wrong rows with exit status 0. The rule since: the right rows, or a refusal
+that names the option that decides.
+
+### Values that collapse in float32
+
+A box that held 3 rows of 1.7e9 + i returned 65. Only the last option was built; the others fail on the examples given.
+
+| Option | Outcome |
+|---|---|
+| Refuse any inexact value | Refuses every float64 embedding and almost all text |
+| Refuse inexact values above 2^24 | Needs no state, but refuses N(0, 1e9), which loses nothing that matters, and misses 1 + i * 1e-9 |
+| Compare the rounding error with the axis's range | One 0 that stands for a missing timestamp makes the range 1.7e9 and hides the loss |
+| Refuse any two distinct values that become equal | Ordinary data has such pairs by the birthday effect, and a saturated tanh has many |
+| **Count collisions per 1,024 rows, weighted by their size** | Chosen. `RoundingCheckTest` has seven axes that must be refused and nine that must pass |
+
+The thresholds are judgement, not fitted to a corpus. Minimum and maximum clear an axis that is centred near 0, so only axes with an offset or large
+values pay for a hash table. The check runs in the cursor, hence on the workers too, and over all rows.
+
+### Identifier columns
+
+A list of names missed `pk` and `timestamp`. Refusing every integer column beside fractional ones would also stop counts and flags, and dropping
+such a column silently would be a misread of its own. The values decide: distinct, sorted or very large. A shuffled key with few distinct values
+cannot be told from a count, so the list of names stays as a second check. Below eight rows almost any integers are distinct, and hand-typed
+files would be refused, so only the strongest signs count there.
+
+### Other decisions
+
+- **Stray quotes** are valid RFC 4180, so no parser setting detects them. Disabling quotes for TSV would break the files of pandas and Excel, which
+  quote in TSV too. A record is refused if more than one of its physical lines has numbers in all vector columns.
+- **`0,34`** cannot be told from two integers, and `1,2` is an ordinary file. It is refused only on evidence, and the option always decides.
+- **Table formats** are refused instead of read. A correct reader needs checkpoints, deletion vectors and column mapping for Delta alone.
+- **Other files in a directory.** Refusing all of them would break every directory with a README, and a message alone would not stop a nightly job
+  from losing `1.csv.bz2`. The extension and the first 16 KiB separate the two cases.
+- **Angular files** are not normalized automatically: the stored rows would differ from the file's without the user's knowledge. Queries need no
+  scaling for kNN, because |q - x|^2 = |q|^2 + 1 - 2 q.x for a unit row x.
+
+### What went wrong
+
+- **Hardwood reads past the end of valid files.** It looks at the first page header with a range sized by the whole column chunk, including the dictionary
+  that precedes the page. A plain pyarrow file of 64 rows was refused as damaged, and so was the sample with a bare repeated field, which I had taken
+  for a schema problem. Short ranges are now cut at the end of the file.
+- **jHDF drops the cause** of an I/O error while it reads the superblock, so an S3 outage looked like a damaged file. The channel records the failure.
+  `SourceFailureTest` found this by failing each read in turn.
+- **Searching every field for line breaks** took CSV from 5.4-6.7 s to 8.1-9.4 s. Only the fields outside the vector need it.
+- **301 automatic variants of seven samples** found no new misread. Reordering the columns of a lone file still reorders the axes, and an extra text
+  column is still refused.
+
+Seconds to inspect and read one file of dimension 64 from the page cache, in a new JVM with a 256 MiB heap. Three alternating runs each, at load
+averages of 13 to 24.
+
+| File | Rows | 0.1.0 | With the checks |
+|---|--:|---|---|
+| `.npy`, float32 | 2M | 0.66, 0.55, 0.72 | 0.63, 0.58, 0.58 |
+| `.npy`, float64 N(0, 1) | 2M | 0.79, 0.86, 0.75 | 0.82, 0.78, 0.94 |
+| `.npy`, float64 N(100, 1), the worst case: every axis is hashed | 2M | 0.91, 0.83, 0.80 | 1.78, 2.11, 2.16 |
+| Parquet, float32 | 500K | 1.63, 1.75, 1.64 | 1.83, 1.67, 1.64 |
+| Parquet, float64 | 500K | 1.74, 1.76, 2.24 | 1.64, 1.82, 1.78 |
+| HDF5, gzip | 500K | 1.96, 1.89, 1.78 | 1.90, 2.02, 1.77 |
+| CSV | 500K | 7.28, 6.86, 7.79 | 6.97, 7.04, 6.50 |
+| JSON Lines | 500K | 5.25, 4.86, 4.86 | 5.47, 5.35, 5.21 |
+
 ## The client's cost of an upload
 
 A 5 GB `.fbin` file through 16 workers took 56 s from a 4-core virtual machine, with 57 s of system time. There the first
