@@ -4,26 +4,23 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.NonWritableChannelException;
-import java.nio.channels.SeekableByteChannel;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.gngtree.formats.storage.ReadOnlyChannel;
 
 /**
  * The decompressed bytes of one ZIP entry, for heap buffers. The position can only advance. The read that reaches the
  * end verifies the entry's CRC-32.
  */
-final class ZipEntryChannel implements SeekableByteChannel {
+final class ZipEntryChannel extends ReadOnlyChannel {
     private final String location;
     private final ZipArchiveEntry entry;
     private final CRC32 checksum = new CRC32();
     private final InputStream stream;
     private long streamPosition;
-    private long position;
-    private boolean isOpen = true;
 
     ZipEntryChannel(String location, ZipFile archive, ZipArchiveEntry entry) throws IOException {
         this.location = location;
@@ -33,9 +30,12 @@ final class ZipEntryChannel implements SeekableByteChannel {
 
     @Override
     public int read(ByteBuffer destination) throws IOException {
+        if (position() < streamPosition) {
+            throw new IllegalStateException("the position must be at least " + streamPosition + ", got " + position());
+        }
         int byteCount;
         try {
-            stream.skipNBytes(position - streamPosition);
+            stream.skipNBytes(position() - streamPosition);
             byteCount = stream.read(
                     destination.array(), destination.arrayOffset() + destination.position(), destination.remaining());
         } catch (ZipException | EOFException exception) {
@@ -43,28 +43,13 @@ final class ZipEntryChannel implements SeekableByteChannel {
         }
         if (byteCount > 0) {
             destination.position(destination.position() + byteCount);
-            position += byteCount;
+            position(position() + byteCount);
         }
-        streamPosition = position;
-        if (position == size() && checksum.getValue() != entry.getCrc()) {
+        streamPosition = position();
+        if (position() == size() && checksum.getValue() != entry.getCrc()) {
             throw new InvalidVectorFileException(location, entry.getName() + " is damaged: its CRC-32 does not match");
         }
         return byteCount;
-    }
-
-    @Override
-    public SeekableByteChannel position(long newPosition) {
-        if (newPosition < streamPosition) {
-            throw new IllegalArgumentException(
-                    "newPosition must be at least " + streamPosition + ", got " + newPosition);
-        }
-        position = newPosition;
-        return this;
-    }
-
-    @Override
-    public long position() {
-        return position;
     }
 
     @Override
@@ -73,23 +58,8 @@ final class ZipEntryChannel implements SeekableByteChannel {
     }
 
     @Override
-    public int write(ByteBuffer source) {
-        throw new NonWritableChannelException();
-    }
-
-    @Override
-    public SeekableByteChannel truncate(long newSize) {
-        throw new NonWritableChannelException();
-    }
-
-    @Override
-    public boolean isOpen() {
-        return isOpen;
-    }
-
-    @Override
     public void close() throws IOException {
-        isOpen = false;
+        super.close();
         stream.close();
     }
 }
