@@ -28,6 +28,12 @@ public interface ClusterApi {
     /** {@code POST /v1/imports/{id}/load}: the workers read files in parallel and store the chunks that are missing. */
     void loadFiles(long importId, LoadRequest request);
 
+    /** {@code POST /v1/file-digests}: the workers read files in parallel. Returns {@code {"digests": [...]}}. */
+    List<String> digestFiles(DigestRequest request);
+
+    /** {@code GET /v1/imports}: returns the open imports as {@code {"imports": [...]}} in id order. */
+    List<OpenImport> listImports();
+
     /** {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends all chunks atomically, in index order. */
     DatasetStatus commitImport(long importId, int chunkCount);
 
@@ -52,11 +58,22 @@ public interface ClusterApi {
     /** {@code PUT /v1/datasets/{name}/retention?version_count=N}: sets how many versions are kept. */
     DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey);
 
-    /** {@code POST /v1/datasets/{name}/rollback?version=V}: publishes a retained version under a new number. */
-    DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey);
+    /**
+     * {@code POST /v1/datasets/{name}/rollback?version=V[&allow_removed_files=true]}: publishes a retained version under
+     * a new number. Unless {@code allowRemovedFiles}, that is refused if it would serve a removed file again.
+     */
+    DatasetStatus rollBackDataset(
+            String dataset, long version, boolean allowRemovedFiles, @Nullable String idempotencyKey);
+
+    default DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
+        return rollBackDataset(dataset, version, false, idempotencyKey);
+    }
 
     /** {@code GET /v1/datasets/{name}/files}: returns {@code {"files": [...]}} in id order. */
     List<ImportedFile> listFiles(String dataset);
+
+    /** {@code GET /v1/datasets/{name}/file-identities}: returns the present and removed files as {@code {"files": [...]}}. */
+    List<FileIdentity> listFileIdentities(String dataset);
 
     /** {@code DELETE /v1/datasets/{name}/files/{id}}: omits a file's rows from the builds submitted from now on. */
     DatasetStatus removeFile(String dataset, long fileId);

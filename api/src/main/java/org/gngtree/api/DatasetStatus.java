@@ -2,9 +2,20 @@ package org.gngtree.api;
 
 import java.util.List;
 
-/** A dataset and its retained versions in ascending order. The last version answers queries by default. */
+/**
+ * A dataset and its retained versions in ascending order. The last version answers queries by default.
+ *
+ * @param columnNames the names of the axes in the first import that had any, or an empty list
+ * @param normalized whether every row was scaled to length 1
+ */
 public record DatasetStatus(
-        String name, int dimension, long rowCount, int retainedVersionCount, List<Version> versions) {
+        String name,
+        int dimension,
+        long rowCount,
+        int retainedVersionCount,
+        List<String> columnNames,
+        boolean normalized,
+        List<Version> versions) {
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */
     public record Version(long version, long buildId, long rowCount, String treeDigest) {}

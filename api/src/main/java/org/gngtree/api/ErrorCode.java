@@ -7,6 +7,7 @@ public enum ErrorCode {
     FORBIDDEN(403),
     NOT_FOUND(404),
     CONFLICT(409),
+    INSUFFICIENT_SPACE(409),
     REQUEST_TOO_LARGE(413),
     TOO_MANY_HITS(422),
     INTERNAL(500),

@@ -1,31 +1,77 @@
 package org.gngtree.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts an import.
  *
- * @param expectedRowCount only guides the choice of the chunk size
+ * @param expectedRowCount determines the chunk size and the reserved disk space; 0 if unknown
  * @param labelled whether chunks must be small enough for labels of the maximum size
  * @param fingerprints by file name, a text that identifies the file's contents. The commit is refused if the dataset
- *     already holds a file with one of these fingerprints, unless {@code allowDuplicates} is true.
+ *     holds or has removed a file with one of these fingerprints, unless {@code allowDuplicates} is true.
+ * @param columnNames the names of the axes. Names that the dataset has recorded in another order are refused.
+ * @param normalized whether the client scales every row to length 1. All imports of a dataset must agree.
+ * @param resumable if false, the cluster aborts the import after {@link #IDLE_TIMEOUT}; the default is true
  */
 public record ImportRequest(
         int dimension,
         long expectedRowCount,
         @Nullable Boolean labelled,
         @Nullable Map<String, String> fingerprints,
-        @Nullable Boolean allowDuplicates) {
+        @Nullable Boolean allowDuplicates,
+        @Nullable List<String> columnNames,
+        @Nullable Boolean normalized,
+        @Nullable Boolean resumable) {
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}. */
     public static final int MAX_JSON_BYTES = 4 << 20;
+
+    /** An import is idle after this time without a chunk or a keepalive, which is a repetition of this request. */
+    public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    public static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(20);
 
     @JsonCreator
     public ImportRequest {}
 
     public ImportRequest(int dimension, long expectedRowCount) {
         this(dimension, expectedRowCount, null, null, null);
+    }
+
+    public ImportRequest(
+            int dimension,
+            long expectedRowCount,
+            @Nullable Boolean labelled,
+            @Nullable Map<String, String> fingerprints,
+            @Nullable Boolean allowDuplicates) {
+        this(dimension, expectedRowCount, labelled, fingerprints, allowDuplicates, null, null, null);
+    }
+
+    public ImportRequest withSchema(List<String> newColumnNames, boolean isNormalized) {
+        return new ImportRequest(
+                dimension,
+                expectedRowCount,
+                labelled,
+                fingerprints,
+                allowDuplicates,
+                newColumnNames,
+                isNormalized,
+                resumable);
+    }
+
+    public ImportRequest withResumable(boolean isResumable) {
+        return new ImportRequest(
+                dimension,
+                expectedRowCount,
+                labelled,
+                fingerprints,
+                allowDuplicates,
+                columnNames,
+                normalized,
+                isResumable);
     }
 }

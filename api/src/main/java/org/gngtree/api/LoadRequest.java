@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Files for the workers to read into an import. Each file is cut into chunks of the import's maximum row count, and
- * the chunks are numbered from 0 across the files. The column fields are those of {@code gngtree dataset import}.
+ * the chunks are numbered from 0 across the files. The read options are those of {@code gngtree dataset import}.
+ *
+ * @param columnOrder the order in which files with these columns are read; by default that of the dataset
  */
 public record LoadRequest(
         @JsonProperty(required = true) List<SourceFile> files,
@@ -15,7 +17,24 @@ public record LoadRequest(
         @Nullable String labelColumn,
         @Nullable Boolean header,
         @Nullable Boolean decimalComma,
-        @Nullable S3Settings s3) {
+        @Nullable S3Settings s3,
+        @Nullable Boolean quotes,
+        @Nullable Boolean normalize,
+        @Nullable Boolean allowRounding,
+        @Nullable List<String> columnOrder) {
+
+    /** Uses the defaults of the other read options. */
+    public LoadRequest(
+            List<SourceFile> files,
+            @Nullable List<String> vectorColumns,
+            @Nullable List<String> ignoredColumns,
+            @Nullable String labelColumn,
+            @Nullable Boolean header,
+            @Nullable Boolean decimalComma,
+            @Nullable S3Settings s3) {
+        this(files, vectorColumns, ignoredColumns, labelColumn, header, decimalComma, s3, null, null, null, null);
+    }
+
     /**
      * A file as the client has inspected it.
      *

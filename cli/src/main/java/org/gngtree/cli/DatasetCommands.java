@@ -93,9 +93,13 @@ final class DatasetCommands {
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @Option(names = "--version", required = true, paramLabel = "V", description = "The retained version.")
                     long version,
+            @Option(
+                            names = "--allow-removed-files",
+                            description = "Accept that the version serves the rows of removed files again.")
+                    boolean allowsRemovedFiles,
             @Mixin ConnectionOptions connection) {
         try (GngTreeClient client = connection.createClient()) {
-            console.printResult(client.rollBackDataset(name, version, null));
+            console.printResult(client.rollBackDataset(name, version, allowsRemovedFiles, null));
         }
     }
 }

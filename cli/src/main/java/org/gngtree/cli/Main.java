@@ -54,6 +54,7 @@ public final class Main {
                 .addSubcommand(new DemoCommand(console))
                 .addSubcommand(new ClusterCommands(console))
                 .addSubcommand(new CommandLine(new DatasetCommands(console)).addSubcommand(new ImportCommand(console)))
+                .addSubcommand(new OpenImportCommands(console))
                 .addSubcommand(new BuildCommands(console))
                 .addSubcommand(new ScheduleCommands(console))
                 .addSubcommand(new QueryCommand.Search(console))

@@ -1,25 +1,37 @@
 package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
+import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
+import org.gngtree.formats.storage.SourceException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Imports files into one real cluster, whose workers may read the directory {@code shared} and a local SeaweedFS. */
@@ -92,6 +104,101 @@ class ImportIT {
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(23);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipImportedRecognizesFilesByContent(boolean onWorkers) throws IOException {
+        String dataset = "content-" + onWorkers;
+        String reader = "--on-workers=" + onWorkers;
+        Path original = Files.createDirectory(shared.resolve(dataset));
+        Files.writeString(original.resolve("a.csv"), "1.5,2.5\n");
+        Files.writeString(original.resolve("b.csv"), "3.5,4.5\n5.5,6.5\n");
+        assertThat(importRows(dataset, original)).isEqualTo(3);
+
+        Path renamed = Files.move(original, shared.resolve(dataset + "-renamed"));
+        Path file = Files.setLastModifiedTime(renamed.resolve("a.csv"), FileTime.fromMillis(0));
+        assertThat(importRows(dataset, renamed, "--skip-imported", reader)).isEqualTo(3);
+        assertThat(importRows(dataset, renamed, "--skip-imported", reader, "--header=false"))
+                .isEqualTo(3);
+
+        Files.setLastModifiedTime(Files.writeString(file, "7.5,2.5\n"), FileTime.fromMillis(0));
+        Files.copy(file, renamed.resolve("copy.csv"));
+        assertThat(importRows(dataset, renamed, "--skip-imported", reader)).isEqualTo(4);
+
+        runApiCommand("dataset", "remove-file", dataset, "--id", 2).assertSuccess();
+        CommandResult nightly = runApiCommand("dataset", "import", dataset, renamed, "--skip-imported", reader);
+        assertThat(nightly.parseJson().get("row_count").asLong()).isEqualTo(2);
+        assertThat(nightly.err()).contains("b.csv, which was removed");
+        assertThat(importRows(dataset, renamed.resolve("b.csv"), reader)).isEqualTo(4);
+    }
+
+    @Test
+    void rollbackRestoresRemovedFileOnlyOnRequest() {
+        importRows(
+                "erased",
+                generateFile(directory.resolve("kept.fbin"), 10),
+                generateFile(directory.resolve("erased.fbin"), 5));
+        runApiCommand("build", "submit", "erased", "--wait").assertSuccess();
+        runApiCommand("dataset", "remove-file", "erased", "--id", 2).assertSuccess();
+        runApiCommand("build", "submit", "erased", "--wait").assertSuccess();
+
+        runApiCommand("dataset", "rollback", "erased", "--version", 1)
+                .assertFailure("erased.fbin", "--allow-removed-files");
+
+        JsonNode status = runApiCommand("dataset", "rollback", "erased", "--version", 1, "--allow-removed-files")
+                .parseJson();
+        assertThat(status.get("versions").findValuesAsString("row_count")).containsExactly("10", "15");
+    }
+
+    @Test
+    void laterImportsFollowTheColumnOrderOfTheDataset() throws IOException {
+        Path permuted = Files.writeString(shared.resolve("yx.csv"), "y,x\n4.5,3.5\n");
+        importRows("axes", Files.writeString(shared.resolve("xy.csv"), "x,y\n1.5,2.5\n"));
+        importRows("axes", permuted);
+        importRows("axes", permuted, "--on-workers");
+
+        assertSameDigest("axes", Files.writeString(directory.resolve("axes.csv"), "1.5,2.5\n3.5,4.5\n3.5,4.5\n"));
+    }
+
+    @Test
+    void allImportsOfADatasetAreNormalizedOrNone() throws IOException {
+        Path file = Files.writeString(shared.resolve("long.csv"), "1.5,2.0\n");
+        importRows("unit", file, "--normalize");
+        importRows("unit", file, "--normalize", "--on-workers");
+        importRows("raw", file);
+
+        runApiCommand("dataset", "import", "unit", file).assertFailure("import with --normalize");
+        runApiCommand("dataset", "generate", "unit", "--count", 1, "--dimension", 2)
+                .assertFailure("are normalized");
+        runApiCommand("dataset", "import", "raw", file, "--normalize").assertFailure("import without --normalize");
+        assertSameDigest("unit", Files.writeString(directory.resolve("unit.csv"), "0.6,0.8\n0.6,0.8\n"));
+    }
+
+    @Test
+    void importListShowsOpenImportsUntilTheyAreAborted() {
+        try (GngTreeClient client = createClient()) {
+            long importId = client.beginImport("abandoned", new ImportRequest(1, 10), null)
+                    .id();
+            client.uploadChunk(importId, 0, null, new byte[3 * Float.BYTES]);
+
+            JsonNode listed = runApiCommand("import", "list").parseJson().get("imports");
+            assertThat(listed.findValuesAsString("id")).containsExactly(String.valueOf(importId));
+            assertThat(listed.findValuesAsString("stored_row_count")).containsExactly("3");
+
+            runApiCommand("import", "abort", importId).assertSuccess();
+            assertThat(client.listImports()).isEmpty();
+        }
+    }
+
+    /** Each of the two workers reports all free space of the file system, which must hold both replicas. */
+    @Test
+    void workersOnOneFileSystemShareItsSpace() throws IOException {
+        long rowCount = Files.getFileStore(directory).getUsableSpace() * 3 / 4 / (DIMENSION * Float.BYTES);
+        try (GngTreeClient client = createClient()) {
+            assertThatThrownBy(() -> client.beginImport("large", new ImportRequest(DIMENSION, rowCount), null))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.INSUFFICIENT_SPACE);
+        }
+    }
+
     @Test
     void importInterruptedAfterItsCommitIsCompletedOnce() throws IOException {
         Path file = generateFile(directory.resolve("interrupted.fbin"), 100);
@@ -107,7 +214,7 @@ class ImportIT {
         assertThat(importRows("interrupted", file)).isEqualTo(200);
     }
 
-    /** The workers store the shared file and refuse the other one, which leaves an open import with some chunks. */
+    /** The second file becomes unreadable once the import is open, which leaves the chunks of the first. */
     @Test
     void failedImportResumesWithoutDuplicates() throws IOException {
         Path allowed = generateFile(shared.resolve("first.fbin"), 60_000);
@@ -116,6 +223,15 @@ class ImportIT {
         assertThat(runApiCommand("dataset", "import", "resumed", allowed, forbidden, "--on-workers")
                         .err())
                 .contains("second.fbin is not within the worker's GNGTREE_IMPORT_SOURCES");
+        InputFile unreliable = new InterceptedFile(LocalFile.describeFile(forbidden), () -> {
+            try (GngTreeClient client = createClient()) {
+                if (!client.listImports().isEmpty()) {
+                    throw new UncheckedIOException(new SourceException("no reply"));
+                }
+            }
+        });
+        assertThatThrownBy(() -> importWithoutAcknowledgement("resumed", LocalFile.describeFile(allowed), unreliable))
+                .hasMessageContaining("no reply");
         CommandResult retry = runApiCommand("dataset", "import", "resumed", allowed, forbidden);
 
         assertThat(retry.err()).contains("resuming import");
@@ -163,6 +279,11 @@ class ImportIT {
                 .assertSuccess();
         runS3Import(SeaweedServer.SECRET_ACCESS_KEY, "tables", "s3://lab/tables/?.*", "--label-column=name")
                 .assertSuccess();
+        assertThat(runS3Import(SeaweedServer.SECRET_ACCESS_KEY, "objects", "s3://lab/day 10", "--skip-imported")
+                        .assertSuccess()
+                        .err())
+                .contains("skipped 1 of 1");
+        assertThat(importRows("objects", rows, "--skip-imported")).isEqualTo(20_000);
         runS3Import("incorrect", "objects", "s3://lab/day 10").assertFailure("403", "credentials");
 
         assertSameDigest("objects", rows);
@@ -178,15 +299,20 @@ class ImportIT {
 
     /** Leaves the state of a command that was killed between its commit and the reply. */
     private static void commitWithoutAcknowledgement(String dataset, Path file) throws IOException {
+        importWithoutAcknowledgement(dataset, LocalFile.describeFile(file));
+    }
+
+    private static void importWithoutAcknowledgement(String dataset, InputFile... files) throws IOException {
         Console console =
                 new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
-        ImportCommand command = new ImportCommand(console);
-        new CommandLine(command).parseArgs(dataset, file.toString(), "--endpoint", endpoints);
-        FileImport.Settings settings =
-                new FileImport.Settings(dataset, command.input.getReadOptions(), null, false, false);
-        try (GngTreeClient client = command.connection.createClient()) {
-            new FileImport(client, console, settings).importFiles(command.input.listFiles(command.locations, console));
+        FileImport.Settings settings = new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false);
+        try (GngTreeClient client = createClient()) {
+            new FileImport(client, console, settings).importFiles(List.of(files));
         }
+    }
+
+    private static GngTreeClient createClient() {
+        return new GngTreeClient(ClientOptions.create(List.of(endpoints.split(",", -1))));
     }
 
     private static CommandResult runS3Import(String secretAccessKey, Object... arguments) throws Exception {

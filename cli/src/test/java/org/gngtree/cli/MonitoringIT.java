@@ -15,6 +15,7 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.DigestRequest;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.LoadRequest;
@@ -105,6 +106,9 @@ class MonitoringIT {
             Path file = Files.writeString(directory.resolve("rows.jsonl"), "[1]\n[2]\n");
             var files = Map.of("files", List.of(new LoadRequest.SourceFile("rows.jsonl", file.toString(), null, 2)));
             api.callOperation("loadFiles", ApiJson.MAPPER.writeValueAsString(files), 204, abortedId);
+            var digestRequest = new DigestRequest(List.of(new DigestRequest.SizedFile(file.toString(), null, 8)), null);
+            api.callOperation("digestFiles", ApiJson.MAPPER.writeValueAsString(digestRequest), 200);
+            api.callOperation("listImports", "", 200);
             api.callOperation("abortImport", "", 204, abortedId);
             JsonNode importId =
                     api.callOperation("beginImport", importRequest, 200, "tiny").get("id");
@@ -146,6 +150,7 @@ class MonitoringIT {
                     200,
                     "tiny",
                     api.callOperation("listFiles", "", 200, "tiny").at("/files/0/id"));
+            api.callOperation("listFileIdentities", "", 200, "tiny");
             api.callOperation("setRetention", "", 200, "tiny", 3);
             api.callOperation("rollBackDataset", "", 200, "tiny", 1);
             api.callOperation("deleteSchedule", "", 204, "tiny");

@@ -92,6 +92,19 @@ class StoredReleaseIT {
                         .asLong())
                 .isEqualTo(4);
         checkVersion(dataset, 4, KEPT_FILE);
+
+        // The stored fingerprints refer to other paths, so only the rows can identify these files.
+        CommandResult repetition = runApiCommand(
+                "dataset",
+                "import",
+                dataset,
+                directory.resolve("kept.csv"),
+                directory.resolve("removed.csv"),
+                "--label-column=name",
+                "--skip-imported",
+                "--json");
+        assertThat(repetition.parseJson().get("row_count").asLong()).isEqualTo(400);
+        assertThat(repetition.err()).contains("skipped 1 of 2 files", "removed.csv, which was removed");
     }
 
     private void checkVersion(String dataset, long version, List<String> inputFiles) {

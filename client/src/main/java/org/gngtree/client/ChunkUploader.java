@@ -150,7 +150,7 @@ public final class ChunkUploader implements AutoCloseable {
         }
     }
 
-    private static Thread createUploadThread(Runnable task) {
+    static Thread createUploadThread(Runnable task) {
         Thread thread = new Thread(task, "gngtree-upload");
         thread.setDaemon(true);
         return thread;

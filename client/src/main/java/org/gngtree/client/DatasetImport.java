@@ -2,6 +2,11 @@ package org.gngtree.client;
 
 import java.nio.FloatBuffer;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
@@ -11,7 +16,7 @@ import org.gngtree.api.ImportSession;
 
 /**
  * Streams rows into a dataset: all of them at {@link #commitRows}, or none. Closing an uncommitted import aborts it.
- * Not thread-safe.
+ * If this process ends first, its keepalives stop and the cluster aborts the import. Not thread-safe.
  *
  * <p>Up to 512 MiB of chunks are uploaded at a time: see {@link ChunkUploader}.
  *
@@ -28,6 +33,9 @@ public final class DatasetImport implements AutoCloseable {
     private final int dimension;
     private final ChunkUploader uploader;
     private final FloatBuffer chunk;
+    private final ScheduledExecutorService keepaliveTimer =
+            Executors.newSingleThreadScheduledExecutor(ChunkUploader::createUploadThread);
+
     private long addedRowCount;
     private int chunkCount;
     private boolean committed;
@@ -42,7 +50,11 @@ public final class DatasetImport implements AutoCloseable {
 
     /** Opens an import that creates {@code dataset} or appends to it. */
     public static DatasetImport begin(GngTreeClient client, String dataset, ImportRequest request) {
-        return new DatasetImport(client, client.beginImport(dataset, request, null), request.dimension());
+        String key = UUID.randomUUID().toString();
+        Supplier<ImportSession> sendRequest = () -> client.beginImport(dataset, request.withResumable(false), key);
+        DatasetImport rows = new DatasetImport(client, sendRequest.get(), request.dimension());
+        rows.scheduleKeepalive(sendRequest);
+        return rows;
     }
 
     /**
@@ -74,15 +86,28 @@ public final class DatasetImport implements AutoCloseable {
         uploader.finishUploads();
         DatasetStatus status = client.commitImport(session.id(), chunkCount);
         committed = true;
+        keepaliveTimer.shutdownNow();
         return status;
     }
 
     @Override
     public void close() {
+        keepaliveTimer.shutdownNow();
         uploader.close();
         if (!committed) {
             client.abortImport(session.id());
         }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure that persists fails the next upload or the commit.
+    private void scheduleKeepalive(Supplier<ImportSession> sendRequest) {
+        keepaliveTimer.schedule(
+                () -> {
+                    scheduleKeepalive(sendRequest);
+                    return sendRequest.get();
+                },
+                ImportRequest.KEEPALIVE_INTERVAL.toSeconds(),
+                TimeUnit.SECONDS);
     }
 
     private void checkValues(float[] values, int valueCount) {

@@ -13,13 +13,16 @@ import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.DigestRequest;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.api.NodeStatus;
+import org.gngtree.api.OpenImport;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.QueryStatistics;
@@ -51,6 +54,12 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     private record BuildList(List<BuildStatus> builds) {}
 
     private record FileList(List<ImportedFile> files) {}
+
+    private record IdentityList(List<FileIdentity> files) {}
+
+    private record ImportList(List<OpenImport> imports) {}
+
+    private record DigestList(List<String> digests) {}
 
     private record ScheduleList(List<ScheduleStatus> schedules) {}
 
@@ -114,6 +123,18 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
+    public List<String> digestFiles(DigestRequest request) {
+        ApiCall call = ApiCall.create("POST", "/v1/file-digests").withJson(request);
+        return fetchRecord(call.markLongRunning(), DigestList.class).digests();
+    }
+
+    @Override
+    public List<OpenImport> listImports() {
+        return fetchRecord(ApiCall.create("GET", "/v1/imports"), ImportList.class)
+                .imports();
+    }
+
+    @Override
     public DatasetStatus commitImport(long importId, int chunkCount) {
         String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
         return fetchRecord(ApiCall.create("POST", path), DatasetStatus.class);
@@ -160,14 +181,22 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
-        ApiCall call = createDatasetCall("POST", dataset, "/rollback?version=" + version);
+    public DatasetStatus rollBackDataset(
+            String dataset, long version, boolean allowRemovedFiles, @Nullable String idempotencyKey) {
+        ApiCall call = createDatasetCall(
+                "POST", dataset, "/rollback?version=" + version + "&allow_removed_files=" + allowRemovedFiles);
         return fetchRecord(call.withIdempotencyKey(idempotencyKey), DatasetStatus.class);
     }
 
     @Override
     public List<ImportedFile> listFiles(String dataset) {
         return fetchRecord(createDatasetCall("GET", dataset, "/files"), FileList.class)
+                .files();
+    }
+
+    @Override
+    public List<FileIdentity> listFileIdentities(String dataset) {
+        return fetchRecord(createDatasetCall("GET", dataset, "/file-identities"), IdentityList.class)
                 .files();
     }
 

@@ -139,7 +139,9 @@ class DatasetImportTest {
             }
             controlRequests.add(request.line());
             return Reply.createSuccess(
-                    request.line().endsWith("/imports") ? SESSION : new DatasetStatus("prints", 2, 0, 2, List.of()));
+                    request.line().endsWith("/imports")
+                            ? SESSION
+                            : new DatasetStatus("prints", 2, 0, 2, List.of(), false, List.of()));
         });
     }
 }

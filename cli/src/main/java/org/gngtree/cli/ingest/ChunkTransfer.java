@@ -24,7 +24,6 @@ import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.storage.InputFile;
-import org.gngtree.formats.storage.S3Access;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the chunks that an open import lacks. Both ways cut the files alike, so one can resume the other. */
@@ -82,9 +81,8 @@ final class ChunkTransfer {
     }
 
     /** Has the workers read the files. {@code readSession} returns the current state of the import. */
-    void loadOnWorkers(ReadOptions options, @Nullable S3Access s3Access, Supplier<ImportSession> readSession)
-            throws IOException {
-        LoadRequest request = createLoadRequest(options, s3Access);
+    void loadOnWorkers(LoadRequest.@Nullable S3Settings s3, Supplier<ImportSession> readSession) throws IOException {
+        LoadRequest request = createLoadRequest(s3);
         CompletableFuture<Void> load =
                 CompletableFuture.runAsync(() -> client.loadFiles(session.id(), request), Thread::startVirtualThread);
         try (ProgressBar progressBar = console.startProgressBar("import")) {
@@ -95,7 +93,8 @@ final class ChunkTransfer {
         }
     }
 
-    private LoadRequest createLoadRequest(ReadOptions options, @Nullable S3Access s3Access) {
+    private LoadRequest createLoadRequest(LoadRequest.@Nullable S3Settings s3) {
+        ReadOptions options = files.getFirst().options();
         List<LoadRequest.SourceFile> sources = new ArrayList<>();
         for (int index = 0; index < files.size(); index++) {
             InputFile input = files.get(index).input();
@@ -112,13 +111,11 @@ final class ChunkTransfer {
                 options.labelColumn(),
                 options.hasHeader(),
                 options.hasDecimalComma(),
-                s3Access == null
-                        ? null
-                        : new LoadRequest.S3Settings(
-                                s3Access.endpoint().toString(),
-                                s3Access.region(),
-                                s3Access.accessKeyId(),
-                                s3Access.secretAccessKey()));
+                s3,
+                options.hasQuotes(),
+                options.normalizes(),
+                options.allowsRounding(),
+                options.columnOrder());
     }
 
     private static boolean awaitLoad(CompletableFuture<Void> load) throws IOException {

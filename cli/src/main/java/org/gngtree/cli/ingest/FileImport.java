@@ -1,42 +1,39 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
-import org.gngtree.api.ImportedFile;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
+import org.gngtree.formats.storage.ContentDigest;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Imports files so that repeating an interrupted command never duplicates rows. The idempotency key derives from the
- * files' fingerprints, so a repetition finds the earlier import. It resumes one that is open, reports one whose commit
+ * files' paths and fingerprints, so a repetition finds the earlier import. It resumes one that is open, reports one whose commit
  * is unacknowledged, and appends again after an acknowledged one.
  */
 public final class FileImport {
-    private static final int FINGERPRINT_BYTES = 16;
+    private static final Set<ErrorCode> FINAL_ERROR_CODES =
+            Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.CONFLICT, ErrorCode.REQUEST_TOO_LARGE);
 
     private final GngTreeClient client;
     private final Console console;
@@ -48,7 +45,17 @@ public final class FileImport {
             ReadOptions readOptions,
             @Nullable S3Access s3Access,
             boolean skipsImported,
-            boolean readsOnWorkers) {}
+            boolean readsOnWorkers) {
+        LoadRequest.@Nullable S3Settings createS3Settings() {
+            return s3Access == null
+                    ? null
+                    : new LoadRequest.S3Settings(
+                            s3Access.endpoint().toString(),
+                            s3Access.region(),
+                            s3Access.accessKeyId(),
+                            s3Access.secretAccessKey());
+        }
+    }
 
     /** The dataset after the command, and the import to acknowledge, which is null if every file was skipped. */
     public record Result(DatasetStatus status, @Nullable Long importId) {}
@@ -62,19 +69,36 @@ public final class FileImport {
     /** Appends all of {@code inputs} that are not skipped, or none. */
     public Result importFiles(List<InputFile> inputs) throws IOException {
         Optional<DatasetStatus> existing = findDataset();
-        List<ImportedFile> presentFiles = settings.skipsImported() ? listPresentFiles(existing) : List.of();
-        List<InputFile> newInputs = selectNewFiles(inputs, presentFiles);
-        if (newInputs.size() > ImportRequest.MAX_FILE_COUNT) {
-            throw new IllegalArgumentException(
-                    "an import takes at most " + ImportRequest.MAX_FILE_COUNT + " files, got " + newInputs.size());
+        ReadOptions options = settings.readOptions()
+                .withColumnOrder(existing.map(DatasetStatus::columnNames).orElse(List.of()));
+        if (!settings.skipsImported()) {
+            checkFileCount(inputs.size());
+            // Inspection comes first, because it refuses most invalid files after a few bytes.
+            VectorFiles files = concatenateFiles(inputs, VectorFiles.inspectFiles(inputs, options), existing);
+            return appendFiles(files, new FileFingerprints(client, settings, inputs));
         }
-        List<VectorFile> newFiles = VectorFiles.inspectFiles(newInputs, settings.readOptions());
+        FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs);
+        FileSelection selection =
+                new FileSelection(settings.dataset(), inputs, options, fingerprints, listIdentities(existing));
+        checkFileCount(selection.getNewFiles().size());
+        Result result = selection.getNewFiles().isEmpty() && existing.isPresent()
+                ? new Result(existing.get(), null)
+                : appendFiles(concatenateFiles(inputs, selection.getNewFiles(), existing), fingerprints);
+        selection.getMessages().forEach(console::printMessage);
+        return result;
+    }
+
+    private static void checkFileCount(int fileCount) {
+        if (fileCount > ImportRequest.MAX_FILE_COUNT) {
+            throw new IllegalArgumentException(
+                    "an import takes at most " + ImportRequest.MAX_FILE_COUNT + " files, got " + fileCount);
+        }
+    }
+
+    private VectorFiles concatenateFiles(
+            List<InputFile> inputs, List<VectorFile> newFiles, Optional<DatasetStatus> existing) throws IOException {
         if (newFiles.isEmpty()) {
-            if (newInputs.size() == inputs.size()) {
-                throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
-            }
-            reportRepetitions(inputs, newInputs, presentFiles);
-            return new Result(existing.orElseThrow(), null);
+            throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
         }
         VectorFiles files = VectorFiles.concatenateFiles(newFiles);
         if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
@@ -88,9 +112,7 @@ public final class FileImport {
                                     settings.dataset(),
                                     existing.get().dimension()));
         }
-        Result result = appendFiles(files);
-        reportRepetitions(inputs, newInputs, presentFiles);
-        return result;
+        return files;
     }
 
     /**
@@ -110,7 +132,7 @@ public final class FileImport {
         }
     }
 
-    private Result appendFiles(VectorFiles files) throws IOException {
+    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
         List<InputFile> inputs =
                 files.getFiles().stream().map(VectorFile::input).toList();
         Map<String, String> fingerprints = new LinkedHashMap<>();
@@ -119,15 +141,18 @@ public final class FileImport {
             for (int copyNumber = 2; fingerprints.containsKey(name); copyNumber++) {
                 name = input.getAbsoluteLocation() + " (" + copyNumber + ")";
             }
-            fingerprints.put(name, computeFingerprint(input));
+            fingerprints.put(name, fileFingerprints.getFingerprint(input));
         }
         ImportRequest request = new ImportRequest(
-                files.getDimension(),
-                files.getRowCount(),
-                settings.readOptions().labelColumn() != null,
-                fingerprints,
-                !settings.skipsImported());
-        String keyPrefix = hashText(fingerprints.values() + " " + settings.skipsImported());
+                        files.getDimension(),
+                        files.getRowCount(),
+                        settings.readOptions().labelColumn() != null,
+                        fingerprints,
+                        !settings.skipsImported())
+                .withSchema(
+                        files.getColumnNames(),
+                        Boolean.TRUE.equals(settings.readOptions().normalizes()));
+        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
             String key = keyPrefix + "-" + attempt;
@@ -140,7 +165,12 @@ public final class FileImport {
             }
             if (session.unacknowledged()) {
                 Optional<DatasetStatus> existing = findDataset();
-                if (selectNewFiles(inputs, listPresentFiles(existing)).isEmpty()) {
+                KnownFiles knownFiles = new KnownFiles(listIdentities(existing), fileFingerprints);
+                if (inputs.stream()
+                        .allMatch(input -> knownFiles
+                                .findByFingerprint(input)
+                                .filter(file -> !file.removed())
+                                .isPresent())) {
                     console.printMessage("an interrupted command has already committed these files as import "
                             + session.id() + "; nothing was appended");
                     return new Result(existing.orElseThrow(), session.id());
@@ -151,7 +181,7 @@ public final class FileImport {
         }
     }
 
-    /** Aborts the import if a file is invalid. After any other failure it stays open, so that it can be resumed. */
+    /** Aborts the import if no repetition can complete it. After any other failure it stays open for resumption. */
     private DatasetStatus completeImport(
             ImportSession session, ChunkTransfer transfer, Supplier<ImportSession> readSession) throws IOException {
         if (!session.storedChunkIndexes().isEmpty()) {
@@ -160,17 +190,21 @@ public final class FileImport {
         }
         try {
             if (settings.readsOnWorkers()) {
-                transfer.loadOnWorkers(settings.readOptions(), settings.s3Access(), readSession);
+                transfer.loadOnWorkers(settings.createS3Settings(), readSession);
             } else {
                 transfer.uploadChunks(settings.readOptions().labelColumn() != null);
             }
+            return client.commitImport(session.id(), transfer.getChunkCount());
         } catch (InvalidVectorFileException | ApiException failure) {
-            if (!(failure instanceof ApiException refusal) || refusal.getCode() == ErrorCode.INVALID_REQUEST) {
-                client.abortImport(session.id());
+            if (!(failure instanceof ApiException refusal) || FINAL_ERROR_CODES.contains(refusal.getCode())) {
+                try {
+                    client.abortImport(session.id());
+                } catch (ApiException abortFailure) {
+                    failure.addSuppressed(abortFailure);
+                }
             }
             throw failure;
         }
-        return client.commitImport(session.id(), transfer.getChunkCount());
     }
 
     private Optional<DatasetStatus> findDataset() {
@@ -179,55 +213,7 @@ public final class FileImport {
                 .findFirst();
     }
 
-    private List<ImportedFile> listPresentFiles(Optional<DatasetStatus> dataset) {
-        if (dataset.isEmpty()) {
-            return List.of();
-        }
-        return client.listFiles(settings.dataset()).stream()
-                .filter(file -> !file.removed())
-                .toList();
-    }
-
-    private List<InputFile> selectNewFiles(List<InputFile> inputs, List<ImportedFile> presentFiles) {
-        Set<String> fingerprints =
-                presentFiles.stream().map(ImportedFile::fingerprint).collect(Collectors.toSet());
-        return inputs.stream()
-                .filter(input -> !fingerprints.contains(computeFingerprint(input)))
-                .toList();
-    }
-
-    private void reportRepetitions(List<InputFile> inputs, List<InputFile> newInputs, List<ImportedFile> presentFiles) {
-        if (newInputs.size() < inputs.size()) {
-            console.printMessage("skipped %d of %d files, which dataset %s already holds"
-                    .formatted(inputs.size() - newInputs.size(), inputs.size(), settings.dataset()));
-        }
-        Set<String> presentNames = presentFiles.stream().map(ImportedFile::name).collect(Collectors.toSet());
-        for (InputFile input : newInputs) {
-            if (presentNames.contains(input.getAbsoluteLocation())) {
-                console.printMessage(input.getLocation() + " was modified, or read with other options, since its"
-                        + " last import; the dataset now holds the rows of both imports");
-            }
-        }
-    }
-
-    private String computeFingerprint(InputFile input) {
-        ReadOptions options = settings.readOptions();
-        return hashText(ApiJson.MAPPER.writeValueAsString(Arrays.asList(
-                input.getAbsoluteLocation(),
-                input.getRevision(),
-                options.vectorColumns(),
-                options.ignoredColumns(),
-                options.labelColumn(),
-                options.hasHeader(),
-                options.hasDecimalComma())));
-    }
-
-    private static String hashText(String text) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
-            return HexFormat.of().formatHex(digest, 0, FINGERPRINT_BYTES);
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("every JDK provides SHA-256", exception);
-        }
+    private List<FileIdentity> listIdentities(Optional<DatasetStatus> dataset) {
+        return dataset.isEmpty() ? List.of() : client.listFileIdentities(settings.dataset());
     }
 }

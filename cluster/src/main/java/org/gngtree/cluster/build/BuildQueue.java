@@ -20,10 +20,10 @@ import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Member;
-import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.DiskSpace;
 import org.gngtree.cluster.storage.ReplicaHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,9 +108,11 @@ public final class BuildQueue {
     private void startBuild(Build build) {
         Catalog catalog =
                 node.catalogClient().awaitRevision(leadership.getCatalog().revision());
-        Optional<String> shortage = findDiskShortage(catalog, build);
+        DiskSpace space = new DiskSpace(leadership);
+        Optional<String> shortage = findDiskShortage(catalog, build, space);
         if (shortage.isPresent()) {
-            if (!shortage.get().equals(build.progress().waitingReason())) {
+            if (!space.hasPendingReports()
+                    && !shortage.get().equals(build.progress().waitingReason())) {
                 leadership.commitCommand(new BuildCommands.ReportProgress(
                         build.id(), new Build.Progress(0, BuildPhase.QUEUED.getName(), shortage.get(), Map.of())));
             }
@@ -133,23 +135,19 @@ public final class BuildQueue {
     }
 
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */
-    private Optional<String> findDiskShortage(Catalog catalog, Build build) {
+    private Optional<String> findDiskShortage(Catalog catalog, Build build, DiskSpace space) {
         Build.Specification specification = build.specification();
         long requiredBytes = BuildSizing.estimateDiskBytes(
                 specification.toTreeParameters(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension(),
                 services.replicator.getPlacement(catalog).getReplicaCount());
-        List<String> workers = node.peers().listAvailableWorkers();
-        double usableBytes = workers.stream()
-                .flatMap(worker -> leadership.findHeartbeat(worker).stream())
-                .mapToDouble(Heartbeat::usableDiskBytes)
-                .sum();
-        return usableBytes >= requiredBytes
+        return space.getTotalBytes() >= requiredBytes
                 ? Optional.empty()
-                : Optional.of("the build needs " + requiredBytes + " bytes of disk space, and the " + workers.size()
-                        + " reachable workers report " + (long) usableBytes
-                        + "; add workers, or lower the retained version count");
+                : Optional.of(
+                        "the build needs " + requiredBytes + " bytes of disk space, and the " + space.getReportCount()
+                                + " reachable workers report " + space.getTotalBytes()
+                                + "; add workers, or lower the retained version count");
     }
 
     private boolean canAnotherBuildRun(long buildId) {
@@ -157,7 +155,8 @@ public final class BuildQueue {
         return catalog.listEligibleBuilds().stream()
                 .anyMatch(other -> other.id() != buildId
                         && (other.state() == BuildState.RUNNING
-                                || findDiskShortage(catalog, other).isEmpty()));
+                                || findDiskShortage(catalog, other, new DiskSpace(leadership))
+                                        .isEmpty()));
     }
 
     /** Returns once the build is final, the leadership has ended, or the build yields to another one. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -100,11 +99,7 @@ public record Catalog(
     /** Returns import {@code id}, or throws if it is committed or aborted. */
     public Import requireOpenImport(long id) {
         Import found = requireImport(id);
-        if (found.state() != Import.State.OPEN) {
-            throw new ApiException(
-                    ErrorCode.CONFLICT,
-                    "import " + id + " is already " + found.state().name().toLowerCase(Locale.ROOT));
-        }
+        found.checkOpen();
         return found;
     }
 
@@ -191,8 +186,15 @@ public record Catalog(
                         requireBuild(version.buildId()).specification().rowCount(),
                         version.treeDigest()))
                 .toList();
+        RowSchema schema = dataset.input().selectSchema();
         return new DatasetStatus(
-                name, dataset.dimension(), dataset.input().countRows(), dataset.retainedVersionCount(), versions);
+                name,
+                dataset.dimension(),
+                dataset.input().countRows(),
+                dataset.retainedVersionCount(),
+                schema.columnNames(),
+                schema.normalized(),
+                versions);
     }
 
     private static <T> T requireFound(@Nullable T value, String description) {

@@ -27,7 +27,7 @@ public record Dataset(
         return new Dataset(
                 name,
                 dimension,
-                new DatasetInput(List.of(), 0, namesake.lastFileId()),
+                new DatasetInput(List.of(), 0, namesake.lastFileId(), List.of(), List.of()),
                 DEFAULT_RETAINED_VERSION_COUNT,
                 namesake.lastVersionNumber(),
                 List.of(),
@@ -52,6 +52,24 @@ public record Dataset(
                         ErrorCode.NOT_FOUND,
                         "dataset '" + name + "' has no version " + number + "; retained versions: "
                                 + versions.stream().map(Version::number).toList()));
+    }
+
+    /** Throws if {@code target} contains a removed file that the latest version omits. */
+    void checkRollback(Version target) {
+        long latestBuildId = requireVersion(null).buildId();
+        List<InputFile> restoredFiles = input.files().stream()
+                .filter(file ->
+                        file.endBuildId() != null && file.isInputOf(target.buildId()) && !file.isInputOf(latestBuildId))
+                .toList();
+        if (!restoredFiles.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "version " + target.number() + " of dataset '" + name + "' contains the removed file "
+                            + restoredFiles.getFirst().name()
+                            + (restoredFiles.size() > 1 ? " and " + (restoredFiles.size() - 1) + " more" : "")
+                            + "; pass --allow-removed-files (allow_removed_files=true) to serve those rows again,"
+                            + " or submit a build instead");
+        }
     }
 
     Dataset withInput(DatasetInput newInput) {

@@ -2,13 +2,26 @@ package org.gngtree.cluster.catalog;
 
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that change datasets and their retained versions. */
 public final class DatasetCommands {
     private DatasetCommands() {}
 
-    /** Hides a file from later builds. Its chunks stay until no retained version and no earlier build reads them. */
-    public record RemoveFile(String key, String dataset, long fileId) implements Command {
+    /**
+     * Hides a file from later builds. Its chunks stay until no retained version and no earlier build reads them.
+     *
+     * @param recordsRemoval null in catalog format 2, which keeps no record of the file
+     */
+    public record RemoveFile(
+            String key,
+            String dataset,
+            long fileId,
+            @Nullable Boolean recordsRemoval) implements Command {
+        public RemoveFile(String key, String dataset, long fileId) {
+            this(key, dataset, fileId, true);
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce("remove/" + dataset + "/" + key, "a file removal", () -> {
@@ -16,7 +29,9 @@ public final class DatasetCommands {
                 if (fileId < 1 || fileId > current.input().lastFileId()) {
                     throw new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no file " + fileId);
                 }
-                editor.putDataset(current.withInput(current.input().removeFile(fileId, editor.getNextId())));
+                DatasetInput input = current.input().removeFile(fileId, editor.getNextId());
+                editor.putDataset(
+                        current.withInput(Boolean.TRUE.equals(recordsRemoval) ? input.recordRemoval(fileId) : input));
                 return 0;
             });
         }
@@ -54,13 +69,24 @@ public final class DatasetCommands {
         }
     }
 
-    /** Publishes a retained version under the next number, so that version numbers only ever grow. */
-    public record RollBack(String key, String dataset, long version) implements Command {
+    /**
+     * Publishes a retained version under the next number, so that version numbers only ever grow.
+     *
+     * @param allowsRemovedFiles null in catalog format 2, which allows them
+     */
+    public record RollBack(
+            String key,
+            String dataset,
+            long version,
+            @Nullable Boolean allowsRemovedFiles) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce("rollback/" + dataset + "/" + key, "a rollback to version " + version, () -> {
                 Dataset current = editor.getBase().requireDataset(dataset);
                 Version target = current.requireVersion(version);
+                if (Boolean.FALSE.equals(allowsRemovedFiles)) {
+                    current.checkRollback(target);
+                }
                 Dataset changed = current.appendVersion(target.buildId(), target.shardCount(), target.treeDigest());
                 editor.putDataset(changed);
                 return changed.lastVersionNumber();

@@ -5,17 +5,55 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.FileIdentity;
 
 /**
  * The imported files of a dataset in id order, including the removed ones that a build or a version still pins.
  *
  * @param nextRowId the id of the next imported row; row ids and file ids are never reused
+ * @param schemas the distinct schemas of the imports, oldest first, without {@link RowSchema#NONE}
+ * @param removedFiles outlives the chunks of the removed files, so that a repeated import does not restore them
  */
-public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileId) {
+public record DatasetInput(
+        List<InputFile> files,
+        long nextRowId,
+        long lastFileId,
+        List<RowSchema> schemas,
+        List<FileIdentity> removedFiles) {
+
+    /** Catalog format 2 has neither of the two last lists. */
+    public DatasetInput {
+        schemas = Objects.requireNonNullElse(schemas, List.of());
+        removedFiles = Objects.requireNonNullElse(removedFiles, List.of());
+    }
+
+    /** Returns the normalization of all rows, with the first column names that an import has given. */
+    public RowSchema selectSchema() {
+        return schemas.stream()
+                .filter(schema -> !schema.columnNames().isEmpty())
+                .findFirst()
+                .orElse(schemas.isEmpty() ? RowSchema.NONE : schemas.getFirst());
+    }
+
+    /** Returns the present and the removed files in id order. */
+    public List<FileIdentity> listIdentities() {
+        SortedMap<Long, FileIdentity> identities = new TreeMap<>();
+        files.forEach(file -> identities.put(file.id(), file.toIdentity()));
+        removedFiles.forEach(file -> identities.put(file.id(), file));
+        return List.copyOf(identities.values());
+    }
+
+    /** Throws if rows with {@code schema} are not comparable to those of an earlier import. */
+    void checkSchema(String dataset, RowSchema schema) {
+        (schemas.isEmpty() ? List.of(RowSchema.NONE) : schemas)
+                .forEach(earlier -> earlier.checkAppend(dataset, schema));
+    }
 
     /** Returns the chunks that build {@code buildId} reads, or would read if it were submitted next. */
     public List<Chunk> listChunks(long buildId) {
@@ -42,15 +80,26 @@ public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileI
         return streamPresentFiles().anyMatch(InputFile::hasLabels);
     }
 
-    /** Throws if {@code source} would append a file that is already present, and does not allow that. */
+    /** Throws if {@code source} would append a file that is present or removed, and does not allow that. */
     void checkDuplicates(Import source) {
+        if (source.files().allowsDuplicates()) {
+            return;
+        }
         Set<String> fingerprints = new HashSet<>(source.files().fingerprints().values());
         for (InputFile file : streamPresentFiles().toList()) {
-            if (!source.files().allowsDuplicates() && fingerprints.contains(file.fingerprint())) {
+            if (fingerprints.contains(file.fingerprint())) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
                         "another import has meanwhile added " + file.name() + " to dataset '" + source.dataset()
                                 + "'; repeat the import without that file");
+            }
+        }
+        for (FileIdentity file : removedFiles) {
+            if (fingerprints.contains(file.fingerprint())) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        file.name() + " was removed from dataset '" + source.dataset()
+                                + "'; repeat the import without that file, or with allow_duplicates to restore it");
             }
         }
     }
@@ -79,7 +128,12 @@ public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileI
                 fileChunks.clear();
             }
         }
-        return new DatasetInput(List.copyOf(allFiles), rowId, fileId);
+        List<RowSchema> allSchemas = Stream.concat(
+                        schemas.stream(), Stream.of(source.options().schema()))
+                .filter(schema -> !schema.equals(RowSchema.NONE))
+                .distinct()
+                .toList();
+        return new DatasetInput(List.copyOf(allFiles), rowId, fileId, allSchemas, removedFiles);
     }
 
     /** Hides file {@code fileId} from the builds from {@code endBuildId} on, unless it is removed already. */
@@ -92,8 +146,19 @@ public record DatasetInput(List<InputFile> files, long nextRowId, long lastFileI
                 .toList());
     }
 
+    DatasetInput recordRemoval(long fileId) {
+        Stream<FileIdentity> removed =
+                files.stream().filter(file -> file.id() == fileId).map(InputFile::toRemovalRecord);
+        return new DatasetInput(
+                files,
+                nextRowId,
+                lastFileId,
+                schemas,
+                Stream.concat(removedFiles.stream(), removed).distinct().toList());
+    }
+
     DatasetInput withFiles(List<InputFile> newFiles) {
-        return new DatasetInput(newFiles, nextRowId, lastFileId);
+        return new DatasetInput(newFiles, nextRowId, lastFileId, schemas, removedFiles);
     }
 
     private Stream<InputFile> streamPresentFiles() {

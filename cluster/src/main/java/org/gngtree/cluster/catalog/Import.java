@@ -1,10 +1,18 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Locale;
+import java.util.Objects;
 import java.util.SortedMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
-/** An import. While it is open, {@code chunks} and {@code labels} hold the stored files by chunk index. */
+/**
+ * An import. While it is open, {@code chunks} and {@code labels} hold the stored files by chunk index.
+ *
+ * @param abortReason why the leader has aborted the import; null if it has not
+ */
 public record Import(
         long id,
         String dataset,
@@ -13,10 +21,38 @@ public record Import(
         SourceFiles files,
         State state,
         SortedMap<Integer, Part> chunks,
-        SortedMap<Integer, Part> labels) {
-    static Import createOpen(long id, String dataset, int dimension, int maxChunkRowCount, SourceFiles files) {
+        SortedMap<Integer, Part> labels,
+        Options options,
+        @Nullable String abortReason) {
+
+    /** Catalog format 2 has no options. */
+    public Import {
+        options = Objects.requireNonNullElse(options, Options.DEFAULT);
+    }
+
+    static Import createOpen(
+            long id, String dataset, int dimension, int maxChunkRowCount, SourceFiles files, Options options) {
         return new Import(
-                id, dataset, dimension, maxChunkRowCount, files, State.OPEN, TreePMap.empty(), TreePMap.empty());
+                id,
+                dataset,
+                dimension,
+                maxChunkRowCount,
+                files,
+                State.OPEN,
+                TreePMap.empty(),
+                TreePMap.empty(),
+                options,
+                null);
+    }
+
+    /** Throws if the import is committed or aborted. */
+    void checkOpen() {
+        if (state != State.OPEN) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "import " + id + " is already " + state.name().toLowerCase(Locale.ROOT)
+                            + (abortReason == null ? "" : ": " + abortReason));
+        }
     }
 
     /** Returns the stored files of the same kind as {@code blobName}: rows or labels. */
@@ -28,11 +64,11 @@ public record Import(
         SortedMap<Integer, Part> parts =
                 TreePMap.fromSortedMap(selectParts(part.blobName())).plus(part.index(), part);
         return BlobKind.LABELS.matchesName(part.blobName())
-                ? new Import(id, dataset, dimension, maxChunkRowCount, files, state, chunks, parts)
-                : new Import(id, dataset, dimension, maxChunkRowCount, files, state, parts, labels);
+                ? new Import(id, dataset, dimension, maxChunkRowCount, files, state, chunks, parts, options, null)
+                : new Import(id, dataset, dimension, maxChunkRowCount, files, state, parts, labels, options, null);
     }
 
-    Import closeAs(State finalState) {
+    Import closeAs(State finalState, @Nullable String reason) {
         return new Import(
                 id,
                 dataset,
@@ -41,7 +77,14 @@ public record Import(
                 SourceFiles.NONE,
                 finalState,
                 TreePMap.empty(),
-                TreePMap.empty());
+                TreePMap.empty(),
+                Options.DEFAULT,
+                reason);
+    }
+
+    /** The fields of the same names in {@link org.gngtree.api.ImportRequest}, and the schema of the rows. */
+    public record Options(long expectedRowCount, boolean resumable, RowSchema schema) {
+        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE);
     }
 
     /** The stored rows, or the stored labels, of chunk {@code index}. Only rows carry a {@code fileName}. */

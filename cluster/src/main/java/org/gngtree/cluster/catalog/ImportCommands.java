@@ -1,6 +1,8 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -12,14 +14,18 @@ import org.jspecify.annotations.Nullable;
 public final class ImportCommands {
     private ImportCommands() {}
 
-    private static void checkDimension(Catalog catalog, String name, int dimension) {
+    private static void checkAppend(Catalog catalog, String name, int dimension, RowSchema schema) {
         Dataset dataset = catalog.datasets().get(name);
-        if (dataset != null && dataset.dimension() != dimension) {
+        if (dataset == null) {
+            return;
+        }
+        if (dataset.dimension() != dimension) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     "the rows have dimension " + dimension + ", but dataset '" + name + "' has dimension "
                             + dataset.dimension());
         }
+        dataset.input().checkSchema(name, schema);
     }
 
     private static void checkLabels(Import openImport) {
@@ -51,14 +57,44 @@ public final class ImportCommands {
             String dataset,
             int dimension,
             int maxChunkRowCount,
-            Import.SourceFiles files)
+            Import.SourceFiles files,
+            Import.Options options)
             implements Command {
+        /** Catalog format 2 has no options. */
+        public BeginImport {
+            options = Objects.requireNonNullElse(options, Import.Options.DEFAULT);
+        }
+
+        public BeginImport(
+                String key,
+                String parameters,
+                String dataset,
+                int dimension,
+                int maxChunkRowCount,
+                Import.SourceFiles files) {
+            this(key, parameters, dataset, dimension, maxChunkRowCount, files, Import.Options.DEFAULT);
+        }
+
+        /** Returns the import that an earlier command with this key has opened. */
+        public Optional<Import> findImport(Catalog catalog) {
+            return Optional.ofNullable(catalog.idempotentResults().get(qualifyKey()))
+                    .map(result -> catalog.requireImport(result.value()));
+        }
+
+        public Import createImport(long id) {
+            return Import.createOpen(id, dataset, dimension, maxChunkRowCount, files, options);
+        }
+
+        private String qualifyKey() {
+            return "import/" + dataset + "/" + key;
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
-            return editor.applyOnce("import/" + dataset + "/" + key, parameters, () -> {
-                checkDimension(editor.getBase(), dataset, dimension);
+            return editor.applyOnce(qualifyKey(), parameters, () -> {
+                checkAppend(editor.getBase(), dataset, dimension, options.schema());
                 long id = editor.allocateId();
-                editor.putImport(Import.createOpen(id, dataset, dimension, maxChunkRowCount, files));
+                editor.putImport(createImport(id));
                 return id;
             });
         }
@@ -108,13 +144,14 @@ public final class ImportCommands {
             }
             checkLabels(openImport);
             String name = openImport.dataset();
-            checkDimension(catalog, name, openImport.dimension());
+            checkAppend(
+                    catalog, name, openImport.dimension(), openImport.options().schema());
             Dataset.Tombstone namesake = catalog.tombstones().getOrDefault(name, Dataset.Tombstone.NONE);
             Dataset dataset =
                     catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), namesake));
             dataset.input().checkDuplicates(openImport);
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
-            editor.putImport(openImport.closeAs(Import.State.COMMITTED));
+            editor.putImport(openImport.closeAs(Import.State.COMMITTED, null));
             return 0;
         }
     }
@@ -127,20 +164,24 @@ public final class ImportCommands {
             if (!committedImport.state().isCommitted()) {
                 throw new ApiException(ErrorCode.CONFLICT, "import " + importId + " is not committed");
             }
-            editor.putImport(committedImport.closeAs(Import.State.ACKNOWLEDGED));
+            editor.putImport(committedImport.closeAs(Import.State.ACKNOWLEDGED, null));
             return 0;
         }
     }
 
-    /** Discards an open import. */
-    public record AbortImport(long importId) implements Command {
+    /** Discards an open import. Only the leader gives a {@code reason}. */
+    public record AbortImport(long importId, @Nullable String reason) implements Command {
+        public AbortImport(long importId) {
+            this(importId, null);
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
             if (editor.getBase().requireImport(importId).state() != Import.State.ABORTED) {
                 Import openImport = editor.getBase().requireOpenImport(importId);
                 openImport.chunks().values().forEach(chunk -> editor.removeBlob(chunk.blobName()));
                 openImport.labels().values().forEach(labels -> editor.removeBlob(labels.blobName()));
-                editor.putImport(openImport.closeAs(Import.State.ABORTED));
+                editor.putImport(openImport.closeAs(Import.State.ABORTED, reason));
             }
             return 0;
         }

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,25 @@ public record InputFile(
         return chunks.getLast().firstId()
                 + chunks.getLast().rowCount()
                 - chunks.getFirst().firstId();
+    }
+
+    FileIdentity toIdentity() {
+        List<FileIdentity.ChunkChecksums> checksums = chunks.stream()
+                .map(chunk -> new FileIdentity.ChunkChecksums(
+                        chunk.rowCount(),
+                        Long.toHexString(chunk.getContentHash()),
+                        chunk.labelBlobName() == null
+                                ? null
+                                : Long.toHexString(BlobNames.getContentHash(chunk.labelBlobName()))))
+                .toList();
+        return new FileIdentity(id, name, endBuildId != null, fingerprint, checksums);
+    }
+
+    /** Returns what the dataset keeps of a removed file. A content fingerprint makes the checksums redundant. */
+    FileIdentity toRemovalRecord() {
+        FileIdentity identity = toIdentity();
+        return new FileIdentity(
+                id, name, true, fingerprint, identity.hasContentFingerprint() ? List.of() : identity.chunks());
     }
 
     /** Returns the public view of this file. */

@@ -3,6 +3,7 @@ package org.gngtree.cluster.ingest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetStatus;
@@ -18,6 +19,8 @@ import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
@@ -62,11 +65,20 @@ public final class DatasetGenerator {
     /** Generates and commits rows. A repetition with the same {@code key} resumes with the chunks that are missing. */
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, String key) {
         SyntheticRows rows = validateGeneration(request);
-        Import opened =
-                imports.openImport(dataset, new ImportRequest(rows.dimension(), rows.rowCount()), key, rows.toString());
+        Import opened = openImport(dataset, rows, key);
+        if (opened.abortReason() != null) {
+            // The leader has aborted an earlier attempt. All repetitions derive the same key for the next one.
+            return generateDataset(dataset, request, "generation-after-" + opened.id());
+        }
         int chunkRowCount = opened.maxChunkRowCount();
         int chunkCount = (int) Math.ceilDiv(rows.rowCount(), chunkRowCount);
         if (opened.state() == Import.State.OPEN) {
+            CompletableFuture<Void> dispatch = new CompletableFuture<>();
+            node.scheduler().startThread(() -> {
+                while (!node.tasks().awaitDone(dispatch, ImportRequest.KEEPALIVE_INTERVAL)) {
+                    Tasks.tryAction("Sending a keepalive", () -> openImport(dataset, rows, key));
+                }
+            });
             try {
                 dispatchChunks(opened, rows, chunkCount);
             } catch (ApiException error) {
@@ -78,9 +90,16 @@ public final class DatasetGenerator {
                         .isCommitted()) {
                     throw error;
                 }
+            } finally {
+                dispatch.complete(null);
             }
         }
         return imports.commitImport(opened.id(), chunkCount);
+    }
+
+    private Import openImport(String dataset, SyntheticRows rows, String key) {
+        ImportRequest request = new ImportRequest(rows.dimension(), rows.rowCount()).withResumable(false);
+        return imports.openImport(dataset, request, key, rows.toString());
     }
 
     private void dispatchChunks(Import opened, SyntheticRows rows, int chunkCount) {
@@ -138,7 +157,10 @@ public final class DatasetGenerator {
     }
 
     private Blob generateLocalFile(GenerationRequest request) {
-        return chunkWriter.writeLocalFile(request.target(), () -> generateRows(request));
+        long rowBytes = (long) request.target().rowCount() * request.rows().dimension() * Float.BYTES;
+        try (var _ = node.memory().reserveBytes(MemoryPool.IMPORTS, rowBytes)) {
+            return chunkWriter.writeLocalFile(request.target(), () -> generateRows(request));
+        }
     }
 
     private float[] generateRows(GenerationRequest request) {

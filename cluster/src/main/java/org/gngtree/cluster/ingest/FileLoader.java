@@ -2,9 +2,6 @@ package org.gngtree.cluster.ingest;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,8 +11,10 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
@@ -25,16 +24,15 @@ import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.formats.FileChunks;
-import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFormat;
-import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.formats.storage.InputFile;
-import org.gngtree.formats.storage.InputLocations;
 import org.gngtree.formats.storage.S3Access;
 import org.jspecify.annotations.Nullable;
 
@@ -46,20 +44,26 @@ public final class FileLoader {
     private static final RpcMethod<Task, Boolean> LOAD = RpcMethod.define(
             "chunk.load", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, Task.class, Boolean.class);
 
+    /** The previous range of an S3 object, and the next one while it is received. */
+    private static final int READ_BUFFER_BYTES = 24 << 20;
+
+    /** The strings, the buffer that encodes them, and its result. */
+    private static final int LABEL_COPY_COUNT = 3;
+
     private final NodeContext node;
-    private final AllowedSources allowedSources;
+    private final SourceReader sources;
     private final ChunkWriter chunkWriter;
     private final LabelStore labelStore;
-    private final Semaphore memoryPermits;
 
-    FileLoader(NodeContext node, AllowedSources allowedSources, ChunkWriter chunkWriter, LabelStore labelStore) {
+    FileLoader(NodeContext node, SourceReader sources, ChunkWriter chunkWriter, LabelStore labelStore) {
         this.node = node;
-        this.allowedSources = allowedSources;
+        this.sources = sources;
         this.chunkWriter = chunkWriter;
         this.labelStore = labelStore;
-        this.memoryPermits = new Semaphore(node.getTaskSlotCount(), true);
+        // Limits the open files, whose decoders have buffers of unknown size, and the threads that parse them.
+        Semaphore permits = new Semaphore(node.getTaskSlotCount(), true);
 
-        node.rpc().registerHandler(LOAD, task -> Tasks.runWithPermit(memoryPermits, () -> runTask(task)));
+        node.rpc().registerHandler(LOAD, task -> Tasks.runWithPermit(permits, () -> runTask(task)));
     }
 
     /** Has the workers store the chunks that the import lacks. Runs on the node that receives the request. */
@@ -67,7 +71,15 @@ public final class FileLoader {
         Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireImport(importId));
         Import openImport = catalog.requireOpenImport(importId);
         checkFiles(openImport, request);
-        List<Task> tasks = createTasks(catalog.revision(), openImport, request);
+        boolean isNormalized = openImport.options().schema().normalized();
+        if (isNormalized != Boolean.TRUE.equals(request.normalize())) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "normalize must be " + isNormalized + ", because import " + importId
+                            + " was opened with normalized: " + isNormalized);
+        }
+        ReadOptions options = createReadOptions(request, findColumnOrder(catalog, openImport));
+        List<Task> tasks = createTasks(catalog.revision(), openImport, request, options);
         new TaskDispatcher<Boolean>(
                         node,
                         /* allowsStealing= */ true,
@@ -98,16 +110,8 @@ public final class FileLoader {
         }
     }
 
-    private static List<Task> createTasks(long revision, Import openImport, LoadRequest request) {
-        ReadOptions options = new ReadOptions(
-                Objects.requireNonNullElse(request.vectorColumns(), List.of()),
-                Objects.requireNonNullElse(request.ignoredColumns(), List.of()),
-                request.labelColumn(),
-                request.header(),
-                request.decimalComma());
-        options.vectorColumns().forEach(name -> Arguments.checkPresent("each of vector_columns", name));
-        options.ignoredColumns().forEach(name -> Arguments.checkPresent("each of ignored_columns", name));
-        S3Access s3Access = convertSettings(request.s3());
+    private static List<Task> createTasks(long revision, Import openImport, LoadRequest request, ReadOptions options) {
+        S3Access s3Access = SourceReader.convertSettings(request.s3());
         List<FileChunks> plan = FileChunks.planChunks(
                 request.files().stream().map(LoadRequest.SourceFile::rowCount).toList(), openImport.maxChunkRowCount());
         List<Task> tasks = new ArrayList<>();
@@ -128,15 +132,35 @@ public final class FileLoader {
         return tasks;
     }
 
-    private static @Nullable S3Access convertSettings(LoadRequest.@Nullable S3Settings s3) {
-        if (s3 == null) {
-            return null;
-        }
-        return Arguments.translateErrors(() -> new S3Access(
-                URI.create(Arguments.checkPresent("endpoint", s3.endpoint())),
-                Arguments.checkPresent("region", s3.region()),
-                Arguments.checkPresent("access_key_id", s3.accessKeyId()),
-                Arguments.checkPresent("secret_access_key", s3.secretAccessKey())));
+    private static ReadOptions createReadOptions(LoadRequest request, List<String> defaultColumnOrder) {
+        return new ReadOptions(
+                validateNames("vector_columns", request.vectorColumns()),
+                validateNames("ignored_columns", request.ignoredColumns()),
+                request.labelColumn(),
+                request.header(),
+                request.decimalComma(),
+                request.quotes(),
+                request.normalize(),
+                Boolean.TRUE.equals(request.allowRounding()),
+                /* allowsIntegerColumns= */ false,
+                validateNames("column_order", Objects.requireNonNullElse(request.columnOrder(), defaultColumnOrder)));
+    }
+
+    private static List<String> validateNames(String field, @Nullable List<String> names) {
+        return names == null
+                ? List.of()
+                : names.stream()
+                        .map(name -> Arguments.checkPresent("each of " + field, name))
+                        .toList();
+    }
+
+    /** Returns the column names of the import or, if it has none, those of its dataset. */
+    private static List<String> findColumnOrder(Catalog catalog, Import openImport) {
+        List<String> names = openImport.options().schema().columnNames();
+        Dataset dataset = catalog.datasets().get(openImport.dataset());
+        return names.isEmpty() && dataset != null
+                ? dataset.input().selectSchema().columnNames()
+                : names;
     }
 
     private boolean runTask(Task task) {
@@ -144,39 +168,37 @@ public final class FileLoader {
                 .awaitRevision(task.revision())
                 .requireOpenImport(task.importId())
                 .dimension();
-        // Reads from S3 mostly wait, and must not occupy the threads that builds compute on.
-        Scheduler.WorkClass workClass = InputLocations.isS3Location(task.file().location())
-                ? Scheduler.WorkClass.DISK
-                : Scheduler.WorkClass.BACKGROUND;
-        try (VectorFile.RowCursor cursor = node.scheduler().runWork(workClass, () -> openFile(task, dimension))) {
+        LoadRequest.SourceFile file = task.file();
+        InputFile input = sources.describeFile(file.location(), file.revision(), task.s3Access());
+        try (VectorFile.RowCursor cursor = sources.runRead(
+                new VectorFile(input, task.options(), dimension, file.rowCount(), List.of())::openCursor)) {
             for (int index : task.chunkIndexes()) {
                 Import openImport = node.getCatalog().requireOpenImport(task.importId());
                 if (!openImport.chunks().containsKey(index)) {
-                    FileChunks.Chunk chunk = node.scheduler()
-                            .runWork(
-                                    workClass,
-                                    () -> task.chunks().readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES));
-                    storeChunk(task, index, chunk, chunk.values().length / dimension);
+                    loadChunk(task, cursor, index, dimension);
                 }
             }
             return true;
         } catch (IOException error) {
-            throw translateFailure(error);
-        } catch (UncheckedIOException error) {
-            throw translateFailure(Objects.requireNonNull(error.getCause()));
+            throw new UncheckedIOException(error);
         }
     }
 
-    private VectorFile.RowCursor openFile(Task task, int dimension) throws IOException {
-        LoadRequest.SourceFile file = task.file();
-        InputFile input = allowedSources.describeFile(file.location(), task.s3Access());
-        if (file.revision() != null && !file.revision().equals(input.getRevision())) {
-            throw new ApiException(
-                    ErrorCode.CONFLICT,
-                    file.location() + " has " + input.getRevision() + " on " + node.getName() + ", but the client saw "
-                            + file.revision());
+    private void loadChunk(Task task, VectorFile.RowCursor cursor, int index, int dimension) {
+        int rowCount = task.chunks().getRowCount(index);
+        long rowBytes = (long) rowCount * dimension * Float.BYTES;
+        long maxLabelBytes = task.options().labelColumn() == null
+                ? 0
+                : Math.min((long) rowCount * ChunkLabels.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
+        try (MemoryBudget.Reservation reservation = node.memory()
+                .reserveBytes(MemoryPool.IMPORTS, READ_BUFFER_BYTES + rowBytes + LABEL_COPY_COUNT * maxLabelBytes)) {
+            FileChunks.Chunk chunk =
+                    sources.runRead(() -> task.chunks().readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES));
+            reservation.forceResize(rowBytes
+                    + LABEL_COPY_COUNT
+                            * chunk.labels().stream().mapToLong(String::length).sum());
+            storeChunk(task, index, chunk, rowCount);
         }
-        return new VectorFile(input, task.options(), dimension, file.rowCount(), List.of()).openCursor();
     }
 
     private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
@@ -192,22 +214,6 @@ public final class FileLoader {
                 .storeChunk(target, chunk::values)
                 .withFileName(task.file().name()));
         node.catalogClient().submitCommand(new ImportCommands.AddChunks(task.importId(), stored));
-    }
-
-    private ApiException translateFailure(IOException error) {
-        String reporter = node.getName() + ": ";
-        return switch (error) {
-            case InvalidVectorFileException _ ->
-                new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()));
-            case AccessDeniedException denial ->
-                new ApiException(
-                        ErrorCode.FORBIDDEN,
-                        reporter + denial.getFile() + " "
-                                + Objects.requireNonNullElse(denial.getReason(), "is not readable"));
-            case NoSuchFileException missing ->
-                new ApiException(ErrorCode.NOT_FOUND, reporter + missing.getFile() + " does not exist");
-            default -> new ApiException(ErrorCode.UNAVAILABLE, reporter + error.getMessage());
-        };
     }
 
     /** The chunks {@code chunkIndexes} of one file, for an import that is open at catalog revision {@code revision}. */

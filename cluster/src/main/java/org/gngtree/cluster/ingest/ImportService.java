@@ -10,10 +10,13 @@ import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.RowSchema;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
@@ -31,6 +34,7 @@ public final class ImportService {
     private static final int MAX_LABELLED_ROW_COUNT = 32_000;
 
     private static final int MAX_FINGERPRINT_LENGTH = 128;
+    private static final int MAX_COLUMN_NAME_LENGTH = 1024;
     private final NodeContext node;
     private final CatalogClient catalogClient;
 
@@ -43,6 +47,12 @@ public final class ImportService {
     public ImportSession beginImport(String dataset, ImportRequest request, String key) {
         String parameters = "an import of dimension " + request.dimension();
         Import opened = openImport(dataset, request, key, parameters);
+        if (opened.state() == Import.State.OPEN
+                && !opened.options().schema().equals(validateOptions(request).schema())) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "the idempotency key was already used with other values of column_names or normalized");
+        }
         return new ImportSession(
                 opened.id(),
                 opened.maxChunkRowCount(),
@@ -50,6 +60,12 @@ public final class ImportService {
                 opened.state() == Import.State.COMMITTED,
                 List.copyOf(opened.chunks().keySet()),
                 listChunkEndpoints(opened.id()));
+    }
+
+    /** Returns the open imports. The read barrier keeps a deposed leader from answering. */
+    public List<OpenImport> listImports() {
+        catalogClient.readLatest();
+        return List.of(catalogClient.callLeader(ImportSupervisor.LIST, true));
     }
 
     /** Commits an import and returns its dataset. */
@@ -66,9 +82,18 @@ public final class ImportService {
                     ErrorCode.INVALID_REQUEST,
                     "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', and starts with a letter or digit");
         }
-        long importId = catalogClient.submitCommand(new ImportCommands.BeginImport(
-                key, parameters, dataset, request.dimension(), chooseChunkRowCount(request), validateFiles(request)));
-        return catalogClient.getCatalog().requireImport(importId);
+        CommandResult result = catalogClient.callLeader(
+                ImportSupervisor.BEGIN,
+                new ImportCommands.BeginImport(
+                        key,
+                        parameters,
+                        dataset,
+                        request.dimension(),
+                        chooseChunkRowCount(request),
+                        validateFiles(request),
+                        validateOptions(request)));
+        long importId = result.requireValue();
+        return catalogClient.awaitRevision(result.revision()).requireImport(importId);
     }
 
     private List<String> listChunkEndpoints(long importId) {
@@ -101,6 +126,20 @@ public final class ImportService {
                 Math.ceilDiv(expectedRowCount, workerCount * chunksPerWorker),
                 Math.ceilDiv(maxRowCount, MIN_CHUNK_SIZE_DIVISOR),
                 maxRowCount);
+    }
+
+    private static Import.Options validateOptions(ImportRequest request) {
+        List<String> columnNames = Objects.requireNonNullElse(request.columnNames(), List.of());
+        Arguments.checkRange("the number of column_names", columnNames.size(), 0, request.dimension());
+        columnNames.forEach(name -> Arguments.checkRange(
+                "the length of a column name",
+                Arguments.checkPresent("each of column_names", name).length(),
+                0,
+                MAX_COLUMN_NAME_LENGTH));
+        return new Import.Options(
+                request.expectedRowCount(),
+                !Boolean.FALSE.equals(request.resumable()),
+                new RowSchema(columnNames, Boolean.TRUE.equals(request.normalized())));
     }
 
     private static Import.SourceFiles validateFiles(ImportRequest request) {

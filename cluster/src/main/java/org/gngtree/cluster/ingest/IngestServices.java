@@ -8,7 +8,11 @@ import org.gngtree.formats.storage.AllowedSources;
 
 /** The components of a node that import rows. */
 public record IngestServices(
-        ImportService imports, UploadService uploads, FileLoader fileLoader, DatasetGenerator generator) {
+        ImportService imports,
+        UploadService uploads,
+        FileLoader fileLoader,
+        FileDigester fileDigester,
+        DatasetGenerator generator) {
 
     /** Creates the components, which register their handlers. */
     public static IngestServices create(
@@ -19,10 +23,12 @@ public record IngestServices(
             AllowedSources sources) {
         ImportService imports = new ImportService(node);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
+        SourceReader sourceReader = new SourceReader(node, sources);
         return new IngestServices(
                 imports,
                 new UploadService(node, chunkWriter, labelStore, replicator),
-                new FileLoader(node, sources, chunkWriter, labelStore),
+                new FileLoader(node, sourceReader, chunkWriter, labelStore),
+                new FileDigester(node, sourceReader),
                 new DatasetGenerator(node, imports, chunkWriter, replicator));
     }
 }

@@ -7,7 +7,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
-import org.gngtree.core.kernel.Hashes;
+import org.gngtree.core.shard.LabelChecksum;
 
 /** Validated labels in UTF-8. Label {@code i} has the bytes from {@code offsets[i]} to {@code offsets[i + 1]}. */
 public record LabelList(int[] offsets, byte[] text) {
@@ -48,14 +48,7 @@ public record LabelList(int[] offsets, byte[] text) {
     }
 
     long computeHash() {
-        long hash = 0;
-        for (int offset : offsets) {
-            hash = Hashes.combine(hash, offset);
-        }
-        for (byte value : text) {
-            hash = Hashes.combine(hash, value);
-        }
-        return hash;
+        return LabelChecksum.hashLabels(offsets, text);
     }
 
     private static ApiException createInvalid(int chunkIndex, int row, String problem) {

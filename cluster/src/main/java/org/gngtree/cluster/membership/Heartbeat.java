@@ -8,6 +8,7 @@ import java.util.Set;
 /**
  * What a node tells the leader periodically.
  *
+ * @param volumeId equal for the nodes of one host that share their disk space
  * @param reconciledRevision the catalog revision against which the node last compared its files
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
  * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
@@ -15,6 +16,7 @@ import java.util.Set;
 public record Heartbeat(
         String node,
         long usableDiskBytes,
+        long volumeId,
         long reconciledRevision,
         Set<String> missingBlobs,
         Set<String> unlistedBlobs) {
@@ -22,6 +24,15 @@ public record Heartbeat(
 
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */
     private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(3);
+
+    public Heartbeat(
+            String node,
+            long usableDiskBytes,
+            long reconciledRevision,
+            Set<String> missingBlobs,
+            Set<String> unlistedBlobs) {
+        this(node, usableDiskBytes, 0, reconciledRevision, missingBlobs, unlistedBlobs);
+    }
 
     /** Returns the pause between two heartbeats of a worker in a cluster of {@code memberCount} nodes. */
     public static Duration getInterval(int memberCount) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.node;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.gngtree.api.ApiException;
@@ -10,7 +11,7 @@ import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ShardRebuilder;
 import org.gngtree.cluster.catalog.AgeHistory;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
-import org.gngtree.cluster.ingest.ImportExpiry;
+import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.Leadership;
@@ -41,6 +42,7 @@ final class Coordinator {
     private final BlobReplicator replicator;
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
     private volatile @Nullable Leadership lastLeadership;
+    private volatile @Nullable ImportSupervisor importSupervisor;
 
     Coordinator(NodeContext node, ReplicatedLog log, BuildServices buildServices, BlobReplicator replicator) {
         this.node = node;
@@ -66,6 +68,10 @@ final class Coordinator {
                 request -> ClusterInspector.describeCluster(node, requireLeadership(), replicator));
         rpc.registerHandler(
                 LeaderMethods.REMOVE_NODE, command -> requireLeadership().removeNode(command));
+        ImportSupervisor.registerHandlers(rpc, () -> {
+            requireLeadership();
+            return Objects.requireNonNull(importSupervisor);
+        });
     }
 
     void start() {
@@ -104,6 +110,8 @@ final class Coordinator {
         }
         LOG.info("{} is the leader in term {}", node.getName(), leaderTerm.getAsLong());
         Leadership leadership = new Leadership(node, log, stateMachine, leaderTerm.getAsLong());
+        ImportSupervisor supervisor = new ImportSupervisor(node, leadership, replicator);
+        importSupervisor = supervisor;
         lastLeadership = leadership;
         Tasks tasks = node.tasks();
         BooleanSupplier isCurrent = leadership::isCurrent;
@@ -122,11 +130,7 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 new ShardRebuilder(buildServices, leadership)::rebuildLostShards);
-        tasks.repeatWhile(
-                "Expiring imports",
-                isCurrent,
-                Duration.ofMinutes(1),
-                new ImportExpiry(node, leadership)::abortIdleImports);
+        tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(
                 "Scheduling builds",
                 isCurrent,

@@ -9,12 +9,15 @@ import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.DigestRequest;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.api.NodeStatus;
+import org.gngtree.api.OpenImport;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.api.QueryStatistics;
@@ -107,6 +110,16 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
+    public List<String> digestFiles(DigestRequest request) {
+        return ingest.fileDigester().digestFiles(request);
+    }
+
+    @Override
+    public List<OpenImport> listImports() {
+        return ingest.imports().listImports();
+    }
+
+    @Override
     public DatasetStatus commitImport(long importId, int chunkCount) {
         return ingest.imports().commitImport(importId, chunkCount);
     }
@@ -154,8 +167,10 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public DatasetStatus rollBackDataset(String dataset, long version, @Nullable String idempotencyKey) {
-        catalogClient.submitCommand(new DatasetCommands.RollBack(resolveKey(idempotencyKey), dataset, version));
+    public DatasetStatus rollBackDataset(
+            String dataset, long version, boolean allowRemovedFiles, @Nullable String idempotencyKey) {
+        catalogClient.submitCommand(
+                new DatasetCommands.RollBack(resolveKey(idempotencyKey), dataset, version, allowRemovedFiles));
         Catalog catalog = node.getCatalog();
         versionLoader.activateRevision(catalog.revision());
         return catalog.describeDataset(dataset);
@@ -166,6 +181,11 @@ final class NodeApi implements ClusterApi {
         return catalogClient.readLatest().requireDataset(dataset).input().files().stream()
                 .map(InputFile::toStatus)
                 .toList();
+    }
+
+    @Override
+    public List<FileIdentity> listFileIdentities(String dataset) {
+        return catalogClient.readLatest().requireDataset(dataset).input().listIdentities();
     }
 
     @Override

@@ -35,6 +35,9 @@ public interface Disk {
 
     long getUsableBytes() throws IOException;
 
+    /** Returns a number that is equal for the disks of one machine that share their free space. */
+    long getVolumeId();
+
     /** An unbuffered, append-only file. */
     interface WritableFile extends Closeable {
         /** Appends all remaining bytes of {@code source}. */

@@ -34,7 +34,8 @@ public interface Scheduler {
 
     /**
      * Runs processor-bound or disk-bound work off the virtual thread scheduler and waits for it. The work must not
-     * wait for the network or call this method. Its unchecked exceptions are rethrown unchanged.
+     * call this method or, except as {@link WorkClass#SOURCE}, wait for the network.
+     * Its unchecked exceptions are rethrown unchanged.
      *
      * @throws UncheckedIOException if the work throws {@link IOException}
      */
@@ -52,7 +53,9 @@ public interface Scheduler {
         /** Building, importing, verifying and scrubbing: lowest priority, one thread more than cores. */
         BACKGROUND,
         /** File reads, writes and fsync that mostly wait for the device: many threads. */
-        DISK
+        DISK,
+        /** Reading and parsing import sources, which may stall: lowest priority, one thread per call. */
+        SOURCE
     }
 
     /** The processor time of this process, and the idle time of the machine averaged over its processors. */

@@ -82,6 +82,10 @@ public final class BlobStore {
         return intactFiles.getChangeCount();
     }
 
+    public long getVolumeId() {
+        return disk.getVolumeId();
+    }
+
     /** Returns the free space above the reserve. */
     public long getUsableBytes() {
         return Math.max(0, scheduler.runWork(Scheduler.WorkClass.DISK, disk::getUsableBytes) - reservedBytes);

@@ -53,10 +53,12 @@ public final class ReplicaReconciler {
         this.transfer = transfer;
         this.manifests = manifests;
         this.diskProbe = diskProbe;
-        this.report = new Heartbeat(node.getName(), 0, -1, Set.of(), Set.of());
+        this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of());
     }
 
     public void start() {
+        // The first heartbeat must not report a full disk for lack of a measurement.
+        Tasks.tryAction("Reconciling files", this::reconcileFiles);
         Tasks tasks = node.tasks();
         tasks.repeatWhile("Reconciling files", () -> true, INTERVAL, this::reconcileFiles);
         tasks.repeatWhile("Fetching replicas", () -> true, INTERVAL, this::fetchMissingBlobs);
@@ -92,7 +94,13 @@ public final class ReplicaReconciler {
             manifests.evictManifests(catalog);
             node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
         }
-        report = new Heartbeat(node.getName(), measureUsableBytes(), catalog.revision(), missingBlobs, unlistedBlobs);
+        report = new Heartbeat(
+                node.getName(),
+                measureUsableBytes(),
+                store.getVolumeId(),
+                catalog.revision(),
+                missingBlobs,
+                unlistedBlobs);
     }
 
     /** Returns 0 for a disk that has failed or is read-only, so that the leader places the missing files elsewhere. */

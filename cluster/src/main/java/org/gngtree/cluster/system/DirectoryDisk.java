@@ -21,12 +21,14 @@ public final class DirectoryDisk implements Disk {
     private final Path directory;
     private final FileStore fileStore;
     private final long blockBytes;
+    private final long volumeId;
 
     /** Uses {@code directory}, which must exist. */
     public DirectoryDisk(Path directory) throws IOException {
         this.directory = directory.toRealPath();
         this.fileStore = Files.getFileStore(directory);
         this.blockBytes = fileStore.getBlockSize();
+        this.volumeId = (Long) Files.getAttribute(directory, "unix:dev");
     }
 
     @Override
@@ -72,6 +74,11 @@ public final class DirectoryDisk implements Disk {
     @Override
     public long getUsableBytes() throws IOException {
         return fileStore.getUsableSpace();
+    }
+
+    @Override
+    public long getVolumeId() {
+        return volumeId;
     }
 
     private Path resolveFile(String name) throws IOException {

@@ -35,19 +35,14 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             Executors.newFixedThreadPool(coreCount + EXTRA_QUERY_THREAD_COUNT, createThreadFactory("query"));
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
+    private final ExecutorService sourcePool = Executors.newCachedThreadPool(createLowPriorityFactory("source"));
     private final ExecutorService backgroundPool;
     private long usageNanoTime = System.nanoTime();
     private double idleSeconds;
 
     public SystemScheduler() {
-        ThreadFactory backgroundThreads = createThreadFactory("background");
         // The extra thread computes while another waits for a direct read or write.
-        backgroundPool = Executors.newFixedThreadPool(
-                coreCount + 1,
-                task -> backgroundThreads.newThread(() -> {
-                    ThreadPriority.minimizePriority();
-                    task.run();
-                }));
+        backgroundPool = Executors.newFixedThreadPool(coreCount + 1, createLowPriorityFactory("background"));
         timer.setRemoveOnCancelPolicy(true);
         timer.prestartCoreThread();
     }
@@ -113,8 +108,10 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
             // Waking a virtual thread can start a carrier thread, which inherits the priority of the waker.
             // The timer thread therefore wakes the caller.
-            case BACKGROUND ->
-                CompletableFuture.supplyAsync(() -> Outcome.capture(work), backgroundPool)
+            case BACKGROUND, SOURCE ->
+                CompletableFuture.supplyAsync(
+                                () -> Outcome.capture(work),
+                                workClass == WorkClass.SOURCE ? sourcePool : backgroundPool)
                         .thenApplyAsync(Function.identity(), timer);
         };
     }
@@ -125,11 +122,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         queryPool.close();
         diskPool.close();
         backgroundPool.close();
+        sourcePool.shutdownNow();
         timer.shutdownNow();
     }
 
     private static ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+    }
+
+    private static ThreadFactory createLowPriorityFactory(String name) {
+        ThreadFactory factory = createThreadFactory(name);
+        return task -> factory.newThread(() -> {
+            ThreadPriority.minimizePriority();
+            task.run();
+        });
     }
 
     /** Carries a failure as a value, because a future would wrap or unwrap some exception types. */

@@ -94,7 +94,7 @@ class CatalogTest {
         long secondId = submitBuild("b", 2);
         publishVersion(firstId);
         publishVersion(secondId);
-        applyCommand(new DatasetCommands.RollBack("k", "d", 1));
+        applyCommand(new DatasetCommands.RollBack("k", "d", 1, false));
         applyCommand(new DatasetCommands.SetRetention("k", "d", 1));
 
         assertThat(getCatalog().requireDataset("d").versions()).containsExactly(new Version(3, firstId, 1, "digest"));

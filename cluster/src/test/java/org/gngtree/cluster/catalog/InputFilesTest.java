@@ -59,7 +59,7 @@ class InputFilesTest {
         long firstId = fixture.commitBuild();
         removeFile(1);
         fixture.commitBuild();
-        fixture.applyCommand(new DatasetCommands.RollBack("k", "d", 1));
+        fixture.applyCommand(new DatasetCommands.RollBack("k", "d", 1, true));
         fixture.commitBuild();
 
         assertThat(listFirstIds(firstId)).hasSize(4);

@@ -3,6 +3,7 @@ package org.gngtree.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -26,14 +27,46 @@ class RepeatedImportTest {
     }
 
     @Test
-    void removedFileCanBeImportedAgain() {
+    void removedFileReturnsOnlyIfDuplicatesAreAllowed() {
         commitImport(storeFile(false));
-        fixture.commitBuild();
         fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1));
+        assertThat(fixture.getCatalog().blobs()).isEmpty();
+        fixture.checkSnapshot();
 
-        commitImport(storeFile(false));
+        long repetition = storeFile(false);
+        assertThatThrownBy(() -> commitImport(repetition)).hasMessageContaining("a.csv was removed");
+        commitImport(storeFile(true));
 
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
+    }
+
+    /** Entries of format 2 lack the last field of both commands. */
+    @Test
+    void releasedEntriesRestoreRemovedFiles() {
+        commitImport(storeFile(false));
+        fixture.commitBuild();
+        fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1, null));
+
+        commitImport(storeFile(false));
+        fixture.commitBuild();
+
+        assertThat(fixture.applyCommand(new DatasetCommands.RollBack("k", "d", 1, null)))
+                .isEqualTo(3);
+        assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
+    }
+
+    @Test
+    void commitRefusesSchemaThatConflictsWithConcurrentImport() {
+        long first = storeFile(true, new RowSchema(List.of("x", "y", "z", "t"), false));
+        long permuted = storeFile(true, new RowSchema(List.of("x", "z", "y", "t"), false));
+        long normalized = storeFile(true, new RowSchema(List.of(), true));
+        commitImport(storeFile(true, new RowSchema(List.of("a", "b", "c", "d"), false)));
+        commitImport(first);
+
+        assertThatThrownBy(() -> commitImport(permuted)).hasMessageContaining("axis 1 is 'z' in the import, but 'y'");
+        assertThatThrownBy(() -> commitImport(normalized)).hasMessageContaining("are not normalized");
+        assertThat(fixture.getCatalog().describeDataset("d").columnNames()).containsExactly("a", "b", "c", "d");
+        fixture.checkSnapshot();
     }
 
     @Test
@@ -53,9 +86,13 @@ class RepeatedImportTest {
     }
 
     private long storeFile(boolean allowsDuplicates) {
+        return storeFile(allowsDuplicates, RowSchema.NONE);
+    }
+
+    private long storeFile(boolean allowsDuplicates, RowSchema schema) {
         Import.SourceFiles files = new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", "f1")), allowsDuplicates);
-        long importId =
-                fixture.applyCommand(new ImportCommands.BeginImport(fixture.createKey(), "", "d", 4, 100, files));
+        long importId = fixture.applyCommand(new ImportCommands.BeginImport(
+                fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
         return importId;
     }

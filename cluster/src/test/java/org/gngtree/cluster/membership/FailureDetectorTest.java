@@ -83,7 +83,8 @@ class FailureDetectorTest {
         for (int second = 0; second < secondCount; second++) {
             nanoTime += Duration.ofSeconds(1).toNanos();
             MEMBERS.subList(0, senderCount)
-                    .forEach(name -> detector.recordHeartbeat(new Heartbeat(name, 0, 0, Set.of(), Set.of()), nanoTime));
+                    .forEach(name ->
+                            detector.recordHeartbeat(new Heartbeat(name, 0, 0, 0, Set.of(), Set.of()), nanoTime));
             detector.checkTimeouts(MEMBERS, nanoTime);
         }
     }

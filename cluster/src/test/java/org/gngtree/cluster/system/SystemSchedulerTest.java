@@ -8,8 +8,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Scheduler.WorkClass;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,22 @@ class SystemSchedulerTest {
         assertThat(scheduler.runWork(WorkClass.QUERY, SystemSchedulerTest::readNiceValue))
                 .isEqualTo(processNiceValue);
         assertThat(readNiceValue()).isEqualTo(processNiceValue);
+    }
+
+    @Test
+    void stalledSourceReadsBlockNoOtherWork() {
+        CompletableFuture<Boolean> reply = new CompletableFuture<>();
+        List<CompletableFuture<Boolean>> reads = Stream.generate(
+                        () -> scheduler.startWork(WorkClass.SOURCE, reply::join))
+                .limit(100)
+                .toList();
+
+        for (WorkClass workClass : WorkClass.values()) {
+            assertThat(scheduler.startWork(workClass, () -> 7)).succeedsWithin(Duration.ofMinutes(1));
+        }
+
+        assertThat(reads).noneMatch(CompletableFuture::isDone);
+        reply.complete(true);
     }
 
     @Test

@@ -2,28 +2,32 @@ package org.gngtree.formats.storage;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The directories and S3 endpoints that a worker may read on behalf of a client. Without this list, an API token would
  * give access to the worker's own files and to every host that the worker can reach.
  */
-public record AllowedSources(List<Path> directories, List<String> s3Endpoints) {
+public record AllowedSources(List<SharedDirectory> directories, List<String> s3Endpoints) {
     public static final String ENVIRONMENT_VARIABLE = "GNGTREE_IMPORT_SOURCES";
     public static final AllowedSources NONE = new AllowedSources(List.of(), List.of());
 
+    private static final Duration FILE_SYSTEM_TIMEOUT = Duration.ofSeconds(30);
+
     /** Parses a comma-separated list of absolute directories and {@code http[s]://HOST[:PORT]} endpoints. */
     public static AllowedSources parseList(@Nullable String list) {
-        List<Path> directories = new ArrayList<>();
+        List<SharedDirectory> directories = new ArrayList<>();
         List<String> endpoints = new ArrayList<>();
         for (String entry : Objects.requireNonNullElse(list, "").strip().split("\\s*,\\s*", -1)) {
             if (entry.startsWith("/")) {
-                directories.add(Path.of(entry).normalize());
+                directories.add(new SharedDirectory(Path.of(entry).normalize(), FILE_SYSTEM_TIMEOUT));
             } else if (entry.matches("https?://[^/]+/?")) {
                 endpoints.add(entry.replaceFirst("/$", ""));
             } else if (!entry.isEmpty()) {
@@ -48,11 +52,16 @@ public record AllowedSources(List<Path> directories, List<String> s3Endpoints) {
         }
         // The lexical check comes first, so that the reply does not reveal which other files exist.
         Path path = Path.of(location).normalize();
-        if (directories.stream().anyMatch(path::startsWith)) {
-            Path realPath = path.toRealPath();
-            for (Path directory : directories) {
-                if (Files.exists(directory) && realPath.startsWith(directory.toRealPath())) {
-                    return LocalFile.describeFile(path);
+        Optional<SharedDirectory> parent = directories.stream()
+                .filter(directory -> path.startsWith(directory.getRoot()))
+                .findFirst();
+        if (parent.isPresent()) {
+            Path realPath = parent.get().resolveLinks(path);
+            // The parent comes first, so that a hung mount affects only links that leave their directory.
+            for (SharedDirectory directory :
+                    Stream.concat(parent.stream(), directories.stream()).toList()) {
+                if (directory.containsRealPath(realPath)) {
+                    return directory.describeFile(path);
                 }
             }
         }

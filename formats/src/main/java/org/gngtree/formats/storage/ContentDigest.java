@@ -64,6 +64,12 @@ public final class ContentDigest {
                 .toList();
     }
 
+    public static long readSize(InputFile file) throws IOException {
+        try (SeekableByteChannel channel = file.openChannel()) {
+            return channel.size();
+        }
+    }
+
     /** Returns the hexadecimal SHA-256 of {@code text} in UTF-8. */
     public static String digestText(String text) {
         return HexFormat.of().formatHex(createDigest().digest(text.getBytes(StandardCharsets.UTF_8)));

@@ -49,6 +49,10 @@ public final class SharedDirectory {
         return callWithTimeout(path, path::toRealPath);
     }
 
+    boolean containsRealPath(Path realPath) throws IOException {
+        return callWithTimeout(root, () -> Files.exists(root) && realPath.startsWith(root.toRealPath()));
+    }
+
     InputFile describeFile(Path path) throws IOException {
         LocalFile file = callWithTimeout(path, () -> LocalFile.describeFile(path));
         return new SharedFile(path, file);

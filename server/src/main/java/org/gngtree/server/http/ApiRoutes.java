@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.ChunkLabels;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DigestRequest;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -60,6 +61,14 @@ final class ApiRoutes {
                                 request.getLong("id"),
                                 request.readJson(LoadRequest.class, ImportRequest.MAX_JSON_BYTES))),
                 Route.createJson(
+                                "POST /v1/file-digests",
+                                request -> Map.of(
+                                        "digests",
+                                        api.digestFiles(
+                                                request.readJson(DigestRequest.class, ImportRequest.MAX_JSON_BYTES))))
+                        .withoutChanges(),
+                Route.createJson("GET /v1/imports", _ -> Map.of("imports", api.listImports())),
+                Route.createJson(
                         "POST /v1/imports/{id}/commit?chunk_count",
                         request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
                 Route.createEmpty(
@@ -86,6 +95,9 @@ final class ApiRoutes {
                         "GET /v1/datasets/{name}/files",
                         request -> Map.of("files", api.listFiles(request.getString("name")))),
                 Route.createJson(
+                        "GET /v1/datasets/{name}/file-identities",
+                        request -> Map.of("files", api.listFileIdentities(request.getString("name")))),
+                Route.createJson(
                         "DELETE /v1/datasets/{name}/files/{id}",
                         request -> api.removeFile(request.getString("name"), request.getLong("id"))),
                 Route.createJson(
@@ -95,9 +107,12 @@ final class ApiRoutes {
                                 request.getInt("version_count"),
                                 request.getIdempotencyKey())),
                 Route.createJson(
-                        "POST /v1/datasets/{name}/rollback?version",
+                        "POST /v1/datasets/{name}/rollback?version&allow_removed_files",
                         request -> api.rollBackDataset(
-                                request.getString("name"), request.getLong("version"), request.getIdempotencyKey())),
+                                request.getString("name"),
+                                request.getLong("version"),
+                                request.getFlag("allow_removed_files"),
+                                request.getIdempotencyKey())),
                 Route.createJson(
                                 "POST /v1/datasets/{name}/verify?version",
                                 request -> api.verifyVersion(

@@ -21,6 +21,9 @@ interface Exchange {
 
     boolean getBoolean(String name);
 
+    /** Returns an optional boolean parameter, which is false by default. */
+    boolean getFlag(String name);
+
     @Nullable
     String getIdempotencyKey();
 

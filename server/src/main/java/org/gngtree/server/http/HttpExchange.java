@@ -95,6 +95,11 @@ final class HttpExchange implements Exchange {
     }
 
     @Override
+    public boolean getFlag(String name) {
+        return getOptionalString(name) != null && getBoolean(name);
+    }
+
+    @Override
     public boolean getBoolean(String name) {
         String value = getString(name);
         if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {

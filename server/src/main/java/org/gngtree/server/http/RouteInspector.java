@@ -63,6 +63,11 @@ final class RouteInspector implements Exchange {
     }
 
     @Override
+    public boolean getFlag(String name) {
+        return addParameter(name, Boolean.class, false, false);
+    }
+
+    @Override
     public boolean getBoolean(String name) {
         return addParameter(name, Boolean.class, true, false);
     }

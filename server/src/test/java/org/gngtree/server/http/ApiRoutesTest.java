@@ -6,6 +6,7 @@ import static org.gngtree.server.http.ApiFixture.assertProblem;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
@@ -53,7 +54,8 @@ class ApiRoutesTest {
                     GET /v1/datasets/a%20b | '' | 200 | getDataset["a b"]
                     DELETE /v1/datasets/d | '' | 204 | deleteDataset["d","key"]
                     PUT /v1/datasets/d/retention?version_count=3 | '' | 200 | setRetention["d",3,"key"]
-                    POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,"key"]
+                    POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,false,"key"]
+                    POST /v1/datasets/d/rollback?version=2&allow_removed_files=true | '' | 200 | rollBackDataset["d",2,true,"key"]
                     GET /v1/datasets/d/files | '' | 200 | listFiles["d"]
                     DELETE /v1/datasets/d/files/3 | '' | 200 | removeFile["d",3]
                     PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}},"key"]
@@ -90,7 +92,10 @@ class ApiRoutesTest {
 
     @Test
     void hasOneRoutePerOperation() {
-        assertThat(ApiRoutes.createRoutes(null)).hasSameSizeAs(ClusterApi.class.getMethods());
+        assertThat(ApiRoutes.createRoutes(null))
+                .hasSameSizeAs(Stream.of(ClusterApi.class.getMethods())
+                        .filter(method -> !method.isDefault())
+                        .toList());
     }
 
     @ParameterizedTest

@@ -103,7 +103,8 @@ class MonitoringTest {
                 "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1));
         fixture.results.put(
                 "listDatasets",
-                List.of(new DatasetStatus("d", 2, 90, 2, List.of(new DatasetStatus.Version(6, 1, 80, "")))));
+                List.of(new DatasetStatus(
+                        "d", 2, 90, 2, List.of(), false, List.of(new DatasetStatus.Version(6, 1, 80, "")))));
         fixture.results.put(
                 "listSchedules",
                 List.of(new ScheduleStatus(

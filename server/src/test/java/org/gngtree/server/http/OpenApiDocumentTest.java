@@ -24,7 +24,7 @@ class OpenApiDocumentTest {
         }
 
         List<String> expectedOperations = new ArrayList<>(List.of("getHealth", "getReady", "getMetrics"));
-        Stream.of(ClusterApi.class.getMethods()).map(Method::getName).forEach(expectedOperations::add);
+        Stream.of(ClusterApi.class.getMethods()).map(Method::getName).distinct().forEach(expectedOperations::add);
         assertThat(document.findValuesAsString("operationId")).containsExactlyInAnyOrderElementsOf(expectedOperations);
         for (Route route : ApiRoutes.createRoutes(null)) {
             JsonNode operation =

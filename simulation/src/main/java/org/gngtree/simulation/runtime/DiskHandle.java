@@ -69,6 +69,11 @@ final class DiskHandle implements Disk {
     }
 
     @Override
+    public long getVolumeId() {
+        return 0;
+    }
+
+    @Override
     public long getUsableBytes() {
         return disk.getUsableBytes();
     }

@@ -85,7 +85,7 @@ public final class Machine {
                 .drawDelay(
                         switch (workClass) {
                             case QUERY -> hardware.workNanos() / 10;
-                            case BACKGROUND -> hardware.workNanos();
+                            case BACKGROUND, SOURCE -> hardware.workNanos();
                             case DISK -> hardware.diskNanos() * diskSlowdown;
                         });
     }

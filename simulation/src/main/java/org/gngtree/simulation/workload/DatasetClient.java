@@ -80,7 +80,7 @@ public final class DatasetClient {
         client.tryWithRetries(
                         key + " to " + version,
                         ErrorCode.NOT_FOUND,
-                        api -> api.rollBackDataset(dataset.getName(), version, key))
+                        api -> api.rollBackDataset(dataset.getName(), version, true, key))
                 .ifPresent(status -> {
                     dataset.acknowledgeRollback(version);
                     dataset.checkStatus(status, 0, minVersion);

@@ -90,7 +90,7 @@ public final class Requests {
     }
 
     public Request rollBackDataset(long version) {
-        String path = datasetPath + "/rollback?version=" + version;
+        String path = datasetPath + "/rollback?version=" + version + "&allow_removed_files=true";
         return new Request(OperationType.ROLLBACK, "POST", path, version, createKey(), null, null);
     }
 

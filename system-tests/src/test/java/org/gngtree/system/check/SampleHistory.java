@@ -302,7 +302,7 @@ final class SampleHistory {
 
     private DatasetStatus getDataset() {
         List<DatasetStatus.Version> retained = versions.subList(Math.max(0, versions.size() - 2), versions.size());
-        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, retained);
+        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained);
     }
 
     private void addCall(String client, Request request, int attemptCount, Object reply) {

@@ -1,0 +1,89 @@
+package org.gngtree.cli.ingest;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DigestRequest;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.storage.ContentDigest;
+import org.gngtree.formats.storage.InputFile;
+
+/** The fingerprints of the files of one command. They depend on the bytes and the read options, not on path or time. */
+final class FileFingerprints {
+    private static final int THREAD_COUNT = 8;
+    private static final int OPTIONS_DIGEST_LENGTH = 16;
+
+    /** So many locations of the maximum length fit one request. */
+    private static final int FILES_PER_REQUEST = 1000;
+
+    private final Map<InputFile, String> digests = new HashMap<>();
+    private final String optionsDigest;
+
+    /** Reads all of {@code inputs}, or has the workers read them. */
+    FileFingerprints(ClusterApi client, FileImport.Settings settings, List<InputFile> inputs) throws IOException {
+        for (List<InputFile> batch :
+                inputs.stream().gather(Gatherers.windowFixed(FILES_PER_REQUEST)).toList()) {
+            List<DigestRequest.SizedFile> files = new ArrayList<>();
+            for (InputFile input : batch) {
+                files.add(new DigestRequest.SizedFile(
+                        input.getAbsoluteLocation(), input.getRevision(), ContentDigest.readSize(input)));
+            }
+            List<String> batchDigests = settings.readsOnWorkers()
+                    ? client.digestFiles(new DigestRequest(files, settings.createS3Settings()))
+                    : ContentDigest.digestFiles(
+                            files.stream().map(DigestRequest.SizedFile::size).toList(),
+                            segments -> digestSegments(batch, segments));
+            for (int index = 0; index < batch.size(); index++) {
+                digests.put(batch.get(index), batchDigests.get(index));
+            }
+        }
+        optionsDigest = digestOptions(settings.readOptions());
+    }
+
+    String getFingerprint(InputFile input) {
+        return getContentPrefix(input) + optionsDigest;
+    }
+
+    /** Returns the part of the fingerprint that does not depend on the read options. */
+    String getContentPrefix(InputFile input) {
+        return FileIdentity.CONTENT_FINGERPRINT_PREFIX + Objects.requireNonNull(digests.get(input)) + ":";
+    }
+
+    static String getContentPrefix(String fingerprint) {
+        return fingerprint.substring(0, fingerprint.lastIndexOf(':') + 1);
+    }
+
+    private static List<byte[]> digestSegments(List<InputFile> inputs, List<ContentDigest.Segment> segments) {
+        return segments.stream()
+                .gather(Gatherers.<ContentDigest.Segment, byte[]>mapConcurrent(THREAD_COUNT, segment -> {
+                    try {
+                        return segment.computeDigest(inputs.get(segment.fileIndex()));
+                    } catch (IOException exception) {
+                        throw new UncheckedIOException(exception);
+                    }
+                }))
+                .toList();
+    }
+
+    /** Covers the options that change the rows or labels of a valid file. */
+    private static String digestOptions(ReadOptions options) {
+        String text = ApiJson.MAPPER.writeValueAsString(Arrays.asList(
+                options.vectorColumns(),
+                options.ignoredColumns(),
+                options.labelColumn(),
+                options.hasHeader(),
+                options.hasDecimalComma(),
+                Boolean.FALSE.equals(options.hasQuotes()),
+                Boolean.TRUE.equals(options.normalizes())));
+        return ContentDigest.digestText(text).substring(0, OPTIONS_DIGEST_LENGTH);
+    }
+}

@@ -1,0 +1,89 @@
+package org.gngtree.cli.ingest;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFiles;
+import org.gngtree.formats.storage.InputFile;
+
+/** The files that {@code --skip-imported} lets through, and the messages about the others. */
+final class FileSelection {
+    private final List<VectorFile> newFiles = new ArrayList<>();
+    private final List<String> messages = new ArrayList<>();
+    private final String dataset;
+    private int presentCount;
+
+    FileSelection(
+            String dataset,
+            List<InputFile> inputs,
+            ReadOptions options,
+            FileFingerprints fingerprints,
+            List<FileIdentity> identities)
+            throws IOException {
+        this.dataset = dataset;
+        KnownFiles knownFiles = new KnownFiles(identities, fingerprints);
+        Map<String, InputFile> unmatchedInputs = new LinkedHashMap<>();
+        for (InputFile input : inputs) {
+            Optional<FileIdentity> known = knownFiles.findByFingerprint(input);
+            if (known.isPresent()) {
+                recordSkip(input, known.get());
+                continue;
+            }
+            InputFile original = unmatchedInputs.putIfAbsent(fingerprints.getFingerprint(input), input);
+            if (original != null) {
+                messages.add("skipped " + input.getLocation() + ", which is a copy of " + original.getLocation());
+            }
+        }
+        for (VectorFile file : VectorFiles.inspectFiles(List.copyOf(unmatchedInputs.values()), options)) {
+            knownFiles
+                    .findByRows(file)
+                    .ifPresentOrElse(known -> recordSkip(file.input(), known), () -> newFiles.add(file));
+        }
+        if (presentCount > 0) {
+            messages.add("skipped %d of %d files, which dataset %s already holds"
+                    .formatted(presentCount, inputs.size(), dataset));
+        }
+        recordModifications(identities);
+    }
+
+    List<VectorFile> getNewFiles() {
+        return newFiles;
+    }
+
+    /** Returns what to tell the user once the new files are committed. */
+    List<String> getMessages() {
+        return messages;
+    }
+
+    private void recordSkip(InputFile input, FileIdentity known) {
+        if (known.removed()) {
+            messages.add(
+                    "skipped %s, which was removed from dataset %s as file %d; to restore it, import it without --skip-imported"
+                            .formatted(input.getLocation(), dataset, known.id()));
+        } else {
+            presentCount++;
+        }
+    }
+
+    private void recordModifications(List<FileIdentity> identities) {
+        Map<String, Boolean> isRemovedByName = identities.stream()
+                .collect(Collectors.toMap(FileIdentity::name, FileIdentity::removed, Boolean::logicalAnd));
+        for (VectorFile file : newFiles) {
+            Boolean isRemoved = isRemovedByName.get(file.input().getAbsoluteLocation());
+            if (isRemoved != null) {
+                messages.add(
+                        file.input().getLocation()
+                                + (isRemoved
+                                        ? " was modified since its removal; the dataset now holds its new contents"
+                                        : " was modified, or read with other options, since its last import; the dataset now holds the rows of both imports"));
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package org.gngtree.cluster.ingest;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.OpenImport;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Rpc;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.DiskSpace;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Manages the disk space of imports during one leader term. It admits an import only if that fits beside the missing
+ * rows of the active ones, and aborts imports that are abandoned or have filled the disks.
+ * See journal/import-space.md.
+ */
+public final class ImportSupervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(ImportSupervisor.class);
+
+    private static final Duration RPC_TIMEOUT = Duration.ofSeconds(10);
+    static final RpcMethod<ImportCommands.BeginImport, CommandResult> BEGIN = RpcMethod.define(
+            "leader.begin-import",
+            RpcMethod.Purpose.CONTROL,
+            RPC_TIMEOUT,
+            ImportCommands.BeginImport.class,
+            CommandResult.class);
+    static final RpcMethod<Boolean, OpenImport[]> LIST = RpcMethod.define(
+            "leader.list-imports", RpcMethod.Purpose.CONTROL, RPC_TIMEOUT, Boolean.class, OpenImport[].class);
+
+    private static final Duration RESUMABLE_TIMEOUT = Duration.ofHours(6);
+    private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(30);
+
+    /** How long the workers take to delete the chunks of an aborted import and report the space. */
+    private static final Duration DELETION_REPORT_DELAY = Duration.ofSeconds(5);
+
+    /** A worker with less space is out of service, like one whose disk has failed. */
+    private static final long MIN_USABLE_BYTES = 1 << 20;
+
+    private final NodeContext node;
+    private final Leadership leadership;
+    private final BlobReplicator replicator;
+
+    /** Keeps two imports from being admitted to the same space. */
+    private final Semaphore admissionPermit = new Semaphore(1, true);
+
+    /** By import id; guarded by this object's monitor, like the next field. */
+    private final Map<Long, Activity> activities = new TreeMap<>();
+
+    private @Nullable Long abortNanoTime;
+
+    /** The last time at which no import was blocked by full disks. */
+    private long unblockedNanoTime;
+
+    public ImportSupervisor(NodeContext node, Leadership leadership, BlobReplicator replicator) {
+        this.node = node;
+        this.leadership = leadership;
+        this.replicator = replicator;
+        unblockedNanoTime = node.scheduler().getNanoTime();
+    }
+
+    /** {@code current} returns the supervisor of the current term, or throws if this node is not the leader. */
+    public static void registerHandlers(Rpc rpc, Supplier<ImportSupervisor> current) {
+        rpc.registerHandler(BEGIN, command -> current.get().beginImport(command));
+        rpc.registerHandler(LIST, _ -> current.get().describeImports().toArray(OpenImport[]::new));
+    }
+
+    /** Aborts the imports whose timeout has passed. One thread calls this periodically. */
+    public void abortStalledImports() {
+        List<OpenImport> imports = describeImports();
+        for (OpenImport candidate : imports) {
+            Duration timeout = candidate.resumable() ? RESUMABLE_TIMEOUT : ImportRequest.IDLE_TIMEOUT;
+            if (candidate.idleSeconds() >= timeout.toSeconds()) {
+                abortImport(candidate, "its client sent nothing for " + timeout.toMinutes() + " minutes");
+            }
+        }
+        Optional<OpenImport> blocked = findBlockedImport(imports);
+        if (blocked.isEmpty() || node.tasks().hasElapsed(unblockedNanoTime, FULL_DISK_TIMEOUT)) {
+            unblockedNanoTime = node.scheduler().getNanoTime();
+            blocked.ifPresent(candidate -> abortImport(
+                    candidate, "the workers ran out of disk space after " + candidate.storedRowCount() + " rows"));
+        }
+    }
+
+    private CommandResult beginImport(ImportCommands.BeginImport command) {
+        return Tasks.runWithPermit(
+                admissionPermit,
+                () -> findRefusal(command).orElseGet(() -> {
+                    CommandResult result = leadership.appendCommand(command);
+                    recordKeepalive(result.value());
+                    return result;
+                }));
+    }
+
+    /** Returns a result instead of throwing, because callers answer a retryable exception by seeking another leader. */
+    private Optional<CommandResult> findRefusal(ImportCommands.BeginImport command) {
+        Catalog catalog = leadership.getCatalog();
+        Import candidate = command.findImport(catalog).orElseGet(() -> command.createImport(0));
+        long missingBytes = ImportUsage.measureImport(catalog, candidate).missingBytes();
+        List<OpenImport> imports = describeImports();
+        if (missingBytes == 0
+                || imports.stream().anyMatch(other -> other.id() == candidate.id() && other.reservedBytes() > 0)) {
+            return Optional.empty();
+        }
+        DiskSpace space = new DiskSpace(leadership);
+        int replicaCount = replicator.getPlacement(catalog).getReplicaCount();
+        long availableBytes = space.computeCapacity(replicaCount)
+                - imports.stream().mapToLong(OpenImport::reservedBytes).sum();
+        if (missingBytes + space.countUnreportedBytes(catalog) <= availableBytes) {
+            return Optional.empty();
+        }
+        if (missingBytes <= availableBytes || space.hasPendingReports() || isDeletionPending()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the workers have not reported their current disk space yet");
+        }
+        long workerCount = space.countWorkersWithSpace(MIN_USABLE_BYTES);
+        String message =
+                "the import needs %d bytes of disk space, but %d are available for %d replicas on the %d reachable workers with free space; %s"
+                        .formatted(
+                                missingBytes,
+                                Math.max(0, availableBytes),
+                                replicaCount,
+                                workerCount,
+                                createAdvice(imports));
+        return Optional.of(new CommandResult(
+                0, 0, workerCount < replicaCount ? ErrorCode.UNAVAILABLE : ErrorCode.INSUFFICIENT_SPACE, message));
+    }
+
+    private static String createAdvice(List<OpenImport> imports) {
+        long bytes = imports.stream()
+                .mapToLong(other -> other.storedBytes() + other.reservedBytes())
+                .sum();
+        return "add workers or delete data"
+                + (bytes == 0
+                        ? ""
+                        : ". Open imports hold or reserve " + bytes + " bytes: see 'import list' and 'import abort'");
+    }
+
+    /** Selects among the imports whose next chunk does not fit: one that exceeds its reservation, or else the newest. */
+    private Optional<OpenImport> findBlockedImport(List<OpenImport> imports) {
+        Catalog catalog = leadership.getCatalog();
+        DiskSpace space = new DiskSpace(leadership);
+        int replicaCount = replicator.getPlacement(catalog).getReplicaCount();
+        return imports.stream()
+                .filter(candidate -> candidate.storedBytes() >= MIN_USABLE_BYTES
+                        && candidate.storedRowCount() != candidate.expectedRowCount())
+                .filter(candidate -> {
+                    Import stored = catalog.requireImport(candidate.id());
+                    return space.isExhausted(
+                            (long) stored.maxChunkRowCount() * stored.dimension() * Float.BYTES, replicaCount);
+                })
+                .max(Comparator.comparing(
+                                (OpenImport candidate) -> candidate.storedRowCount() > candidate.expectedRowCount())
+                        .thenComparingLong(OpenImport::id));
+    }
+
+    private void abortImport(OpenImport openImport, String reason) {
+        LOG.warn("Aborting import {} of dataset {}: {}", openImport.id(), openImport.dataset(), reason);
+        leadership.commitCommand(new ImportCommands.AbortImport(openImport.id(), reason));
+    }
+
+    private synchronized void recordKeepalive(long importId) {
+        activities.computeIfPresent(
+                importId,
+                (_, activity) ->
+                        new Activity(activity.partCount(), node.scheduler().getNanoTime()));
+    }
+
+    private synchronized boolean isDeletionPending() {
+        return abortNanoTime != null && !node.tasks().hasElapsed(abortNanoTime, DELETION_REPORT_DELAY);
+    }
+
+    /** Brings the activities up to date with the catalog, and returns the open imports in id order. */
+    private synchronized List<OpenImport> describeImports() {
+        Catalog catalog = leadership.getCatalog();
+        long nanoTime = node.scheduler().getNanoTime();
+        List<OpenImport> imports = new ArrayList<>();
+        for (Import stored : catalog.imports().values()) {
+            Activity activity = activities.remove(stored.id());
+            if (stored.state() == Import.State.OPEN) {
+                int partCount = stored.chunks().size() + stored.labels().size();
+                if (activity == null || activity.partCount() != partCount) {
+                    activity = new Activity(partCount, nanoTime);
+                }
+                activities.put(stored.id(), activity);
+                imports.add(describeImport(catalog, stored, Duration.ofNanos(nanoTime - activity.nanoTime())));
+            } else if (activity != null && stored.state() == Import.State.ABORTED) {
+                abortNanoTime = nanoTime;
+            }
+        }
+        return imports;
+    }
+
+    private static OpenImport describeImport(Catalog catalog, Import stored, Duration idleTime) {
+        ImportUsage usage = ImportUsage.measureImport(catalog, stored);
+        return new OpenImport(
+                stored.id(),
+                stored.dataset(),
+                stored.options().expectedRowCount(),
+                usage.storedRowCount(),
+                usage.storedBytes(),
+                idleTime.compareTo(ImportRequest.IDLE_TIMEOUT) < 0 ? usage.missingBytes() : 0,
+                idleTime.toSeconds(),
+                stored.options().resumable());
+    }
+
+    private record Activity(int partCount, long nanoTime) {}
+}

@@ -1,0 +1,78 @@
+package org.gngtree.cluster.ingest;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.LoadRequest;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.formats.InvalidVectorFileException;
+import org.gngtree.formats.storage.AllowedSources;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.S3Access;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the files that clients name, on threads that no other work shares, since a source may stall. */
+final class SourceReader {
+    private final NodeContext node;
+    private final AllowedSources allowedSources;
+
+    SourceReader(NodeContext node, AllowedSources allowedSources) {
+        this.node = node;
+        this.allowedSources = allowedSources;
+    }
+
+    static @Nullable S3Access convertSettings(LoadRequest.@Nullable S3Settings s3) {
+        if (s3 == null) {
+            return null;
+        }
+        return Arguments.translateErrors(() -> new S3Access(
+                URI.create(Arguments.checkPresent("endpoint", s3.endpoint())),
+                Arguments.checkPresent("region", s3.region()),
+                Arguments.checkPresent("access_key_id", s3.accessKeyId()),
+                Arguments.checkPresent("secret_access_key", s3.secretAccessKey())));
+    }
+
+    /** Runs {@code read}, and converts its I/O failure to an {@link ApiException}. */
+    <T> T runRead(Scheduler.Work<T> read) {
+        try {
+            return node.scheduler().runWork(Scheduler.WorkClass.SOURCE, read);
+        } catch (UncheckedIOException error) {
+            throw translateFailure(Objects.requireNonNull(error.getCause()));
+        }
+    }
+
+    /** Returns the file at {@code location} if this worker may read it and sees {@code revision}. */
+    InputFile describeFile(String location, @Nullable String revision, @Nullable S3Access s3Access) {
+        InputFile input = runRead(() -> allowedSources.describeFile(location, s3Access));
+        if (revision != null && !revision.equals(input.getRevision())) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    location + " has " + input.getRevision() + " on " + node.getName() + ", but the client saw "
+                            + revision);
+        }
+        return input;
+    }
+
+    private ApiException translateFailure(IOException error) {
+        String reporter = node.getName() + ": ";
+        return switch (error) {
+            case InvalidVectorFileException _ ->
+                new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()));
+            case AccessDeniedException denial ->
+                new ApiException(
+                        ErrorCode.FORBIDDEN,
+                        reporter + denial.getFile() + " "
+                                + Objects.requireNonNullElse(denial.getReason(), "is not readable"));
+            case NoSuchFileException missing ->
+                new ApiException(ErrorCode.NOT_FOUND, reporter + missing.getFile() + " does not exist");
+            default -> new ApiException(ErrorCode.UNAVAILABLE, reporter + error.getMessage());
+        };
+    }
+}
