@@ -38,6 +38,8 @@ class BuildQueueTest {
     void buildOvertakesARunningOneWhoseInputIsUnreachable() {
         scripted.runScenario(() -> {
             scripted.importer.uploadFiles(1000, false);
+            // A retried upload can leave a fourth copy, from which the leader would restore the input.
+            scripted.convergence.awaitStorage();
             List<SimulatedNode> holders = scripted.listHolders(scripted.findFirstChunk());
             holders.forEach(holder -> holder.getMachine().killProcess());
             scripted.cluster.addWorker(holders.getFirst().getDescriptor().zone());
