@@ -17,7 +17,12 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.fault.Faults;
 import org.junit.jupiter.api.Test;
 
 /** Scripted scenarios for the limits that protect the receiving node. Row {@code id} is the vector {@code [id]}. */
@@ -43,6 +48,43 @@ class QueryLimitsTest {
                                 .toList());
             }
         });
+    }
+
+    /** The labels take 40 MB, and the answer's order alternates between both sides of its centre. */
+    @Test
+    void streamedLabelsAreRightUntilTheirFileIsLostAndThenFail() {
+        runScenario(
+                40_000,
+                1024,
+                () -> scenario.callApi(api -> {
+                    Scheduler scheduler =
+                            scenario.cluster.getNode("worker-0").getMachine().getProcess();
+                    try (RequestMemory memory =
+                            new RequestMemory(new MemoryBudget(scheduler, 1L << 30), MemoryPool.SMALL_REQUESTS)) {
+                        memory.runAsCurrent(() -> {
+                            Answer answer =
+                                    api.runQuery(DATASET, QueryRequest.createRadius(new float[] {20_000.25f}, 1e6));
+                            assertThat(answer.labels())
+                                    .hasSize(40_000)
+                                    .isEqualTo(Arrays.stream(answer.ids())
+                                            .mapToObj(id -> createLabel(id, 1024))
+                                            .toList());
+                            assertThat(memory.getReservedBytes()).isLessThan(16 << 20);
+
+                            new Faults(scenario.cluster)
+                                    .destroyFile(scenario.cluster
+                                            .getCommittedCatalog()
+                                            .requireDataset(DATASET)
+                                            .input()
+                                            .findChunk(20_000)
+                                            .labelBlobName());
+
+                            assertThatThrownBy(() -> answer.labels().getFirst())
+                                    .hasMessageContaining("missing or damaged");
+                        });
+                    }
+                    return true;
+                }));
     }
 
     /** Each half of the rows has labels of 69 million characters, and the limit is 134 million. */

@@ -53,7 +53,7 @@ final class InputScan {
         try (Deadline deadline = new Deadline(node.scheduler(), MAX_DURATION, ErrorCode.UNAVAILABLE)) {
             Scatter<Chunk, Reply> scatter = new Scatter<>(
                     (worker, chunks) -> {
-                        memory.addBytes(sumSizes(encodedQueries));
+                        node.rpc().awaitSendQueues(SCAN.purpose());
                         return node.peers()
                                 .startCall(worker, SCAN, new Request(chunks, encodedQueries))
                                 .thenApply(reply -> {
@@ -75,6 +75,11 @@ final class InputScan {
                         checkHitShares(queries, accumulators, hitShare, pinned);
                     });
         }
+        int maxHitCount = accumulators.stream()
+                .mapToInt(HitAccumulator::getHitCount)
+                .max()
+                .orElseThrow();
+        memory.reserveAhead(maxHitCount * HitAccumulator.SORT_BYTES_PER_HIT, RequestMemory.MAX_WAIT);
         return accumulators.stream().map(HitAccumulator::getHits).toList();
     }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 
@@ -177,12 +178,17 @@ public final class MemoryBudget {
 
         /** Sets the size to {@code byteCount} if that fits, which a smaller size always does. */
         public boolean tryResize(long byteCount) {
-            return resize(byteCount, /* isForced= */ false);
+            return updateSize(() -> canResize(byteCount) ? byteCount : heldBytes) == byteCount;
         }
 
         /** Sets the size whatever the limits are, for memory that is already allocated and bounded by its owner. */
         public void forceResize(long byteCount) {
-            resize(byteCount, /* isForced= */ true);
+            updateSize(() -> byteCount);
+        }
+
+        /** Releases the bytes above {@code byteCount}. */
+        void limitSize(long byteCount) {
+            updateSize(() -> Math.min(heldBytes, byteCount));
         }
 
         @Override
@@ -190,24 +196,24 @@ public final class MemoryBudget {
             forceResize(0);
         }
 
-        private boolean resize(long byteCount, boolean isForced) {
+        private long updateSize(LongSupplier sizeFunction) {
             List<Waiter> admitted;
+            long byteCount;
             synchronized (MemoryBudget.this) {
-                if (!isForced && !canResize(byteCount)) {
-                    return false;
-                }
+                byteCount = sizeFunction.getAsLong();
                 boolean shrinks = byteCount < heldBytes;
                 setBytes(byteCount);
                 admitted = shrinks ? admitWaiters() : List.of();
             }
             admitted.forEach(waiter -> waiter.grant.complete(waiter.reservation));
-            return true;
+            return byteCount;
         }
 
         private boolean fitsLimits(long byteCount) {
             long otherBytes = state.reservedBytes - heldBytes;
             return (otherBytes == 0 && !state.isCache)
                     || (otherBytes + byteCount <= state.limitBytes
+                            && (heldBytes > 0 || otherBytes <= state.admissionBytes)
                             && computeSharedIncrease(byteCount) <= Math.max(0, sharedBytes));
         }
 
@@ -234,6 +240,7 @@ public final class MemoryBudget {
 
     private static final class PoolState {
         private final long limitBytes;
+        private final long admissionBytes;
         private final long guaranteedBytes;
         private final boolean isCache;
         private final Set<Waiter> waiters = new LinkedHashSet<>();
@@ -243,6 +250,7 @@ public final class MemoryBudget {
 
         PoolState(MemoryPool pool, long heapBytes) {
             limitBytes = pool.computeLimitBytes(heapBytes);
+            admissionBytes = pool.computeAdmissionBytes(heapBytes);
             guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
             isCache = pool.isCache();
         }

@@ -9,14 +9,16 @@ package org.gngtree.cluster.runtime;
 public enum MemoryPool {
     /** HTTP requests while they hold little: the body, partial answers, labels and the response. */
     SMALL_REQUESTS(1.0 / 16, 16),
-    /** The same for requests that hold more. */
-    LARGE_REQUESTS(1.0 / 4, 112),
+    /** The same for requests of medium size, such as batches and answers with many labels. */
+    BATCH_REQUESTS(1.0 / 4, 32),
+    /** The same for the largest range queries, which smaller requests would always overtake in a shared pool. */
+    LARGE_REQUESTS(1.0 / 4, 96),
     /** The bodies of chunk and label uploads, on the node that receives them. */
-    UPLOADS(3.0 / 16, 64),
+    UPLOADS(1.0 / 3, 64),
     /** Uploaded chunks and labels, on the worker that writes them to its disk. */
     UPLOAD_WRITES(1.0 / 8, 40),
     /** Chunks that a worker reads from a file or generates. */
-    IMPORTS(1.0 / 8, 40),
+    IMPORTS(1.0 / 8, 32),
     /** Running build tasks. Its whole limit is guaranteed, and determines the number of task slots. */
     BUILD_TASKS(1.0 / 8, Integer.MAX_VALUE),
     /** Query messages from other nodes, until they are answered. Nothing waits for this pool. */
@@ -26,13 +28,13 @@ public enum MemoryPool {
     /** Searches and label reads on a worker that need little. */
     SMALL_SEARCHES(1.0 / 16, 8),
     /** The other searches and label reads of interactive priority. */
-    BATCH_SEARCHES(1.0 / 8, 32),
+    BATCH_SEARCHES(1.0 / 8, 24),
     /** Large range searches and scans, which wait for the threads of builds. */
     BACKGROUND_SEARCHES(1.0 / 8, 64),
     /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
     TRANSFERS(1.0 / 16, 16),
     /** Partitions that a worker sorts for the shuffle. */
-    SORTS(1.0 / 8, 0),
+    SORTS(1.0 / 8, 16),
     /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),
     /** Open shards. */
@@ -80,6 +82,14 @@ public enum MemoryPool {
     long computeLimitBytes(long heapBytes) {
         long limitBytes = (long) (heapBytes * limitFraction);
         return isCache() || this == BUILD_TASKS ? limitBytes : Math.max(limitBytes, MIN_LIMIT_BYTES);
+    }
+
+    /**
+     * Returns the use above which only existing reservations grow. The headroom lets an admitted batch finish, and gives an
+     * upload of labels the same chance as that of a chunk, which needs a third of its memory.
+     */
+    long computeAdmissionBytes(long heapBytes) {
+        return computeLimitBytes(heapBytes) / (this == BATCH_REQUESTS || this == UPLOADS ? 2 : 1);
     }
 
     /** Returns the part of the total that other pools cannot take. */

@@ -8,13 +8,19 @@ import org.gngtree.api.ErrorCode;
 /**
  * Counts the heap that one request holds, in a single reservation that keeps its largest size until {@link #retainBytes}.
  * A request of {@link MemoryPool#SMALL_REQUESTS} that outgrows 1/128 of that pool moves to
- * {@link MemoryPool#LARGE_REQUESTS}, so large requests cannot displace small ones. Thread-safe.
+ * {@link MemoryPool#BATCH_REQUESTS}, and from there to {@link MemoryPool#LARGE_REQUESTS}, so requests compete only with
+ * those of a similar size. Thread-safe.
  */
 public final class RequestMemory implements AutoCloseable {
     /** How long a request waits for memory before it is refused. */
     public static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
     private static final int MIN_SMALL_REQUEST_COUNT = 128;
+
+    private static final long MAX_BATCH_BYTES = 48 << 20;
+
+    /** A request that is alone in a smaller pool can grow to this size, which covers the largest answer. */
+    private static final long MAX_OVERSIZED_BYTES = 192 << 20;
 
     /** Covers most requests with one reservation. */
     private static final long MIN_RESERVED_BYTES = 32 << 10;
@@ -92,7 +98,7 @@ public final class RequestMemory implements AutoCloseable {
             reservedBytes = retainedBytes;
             usedBytes = Math.min(retainedBytes, resultBytes);
         }
-        current.forceResize(retainedBytes);
+        current.limitSize(retainedBytes);
     }
 
     public synchronized long getReservedBytes() {
@@ -119,7 +125,8 @@ public final class RequestMemory implements AutoCloseable {
                 long totalBytes = Math.max(usedBytes + byteCount, MIN_RESERVED_BYTES);
                 MemoryPool newPool = selectPool(byteCount);
                 MemoryBudget.Reservation grown = newPool == pool ? reservation : budget.openReservation(newPool);
-                if (!grown.tryResize(totalBytes)) {
+                if (totalBytes > Math.max(budget.getLimitBytes(newPool), MAX_OVERSIZED_BYTES)
+                        || !grown.tryResize(totalBytes)) {
                     return false;
                 }
                 reservedBytes = totalBytes;
@@ -143,9 +150,13 @@ public final class RequestMemory implements AutoCloseable {
     }
 
     private synchronized MemoryPool selectPool(long additionalBytes) {
-        return pool == MemoryPool.SMALL_REQUESTS
-                        && usedBytes + additionalBytes > budget.getLimitBytes(pool) / MIN_SMALL_REQUEST_COUNT
-                ? MemoryPool.LARGE_REQUESTS
+        long totalBytes = usedBytes + additionalBytes;
+        boolean isSmall = pool == MemoryPool.SMALL_REQUESTS;
+        if ((isSmall || pool == MemoryPool.BATCH_REQUESTS) && totalBytes > MAX_BATCH_BYTES) {
+            return MemoryPool.LARGE_REQUESTS;
+        }
+        return isSmall && totalBytes > budget.getLimitBytes(pool) / MIN_SMALL_REQUEST_COUNT
+                ? MemoryPool.BATCH_REQUESTS
                 : pool;
     }
 }

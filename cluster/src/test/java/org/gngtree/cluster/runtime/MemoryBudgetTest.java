@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -103,6 +105,37 @@ class MemoryBudgetTest {
         }
     }
 
+    @Test
+    void growingRequestMovesToThePoolOfItsSizeAndKeepsOnlyItsResult() {
+        RequestMemory memory = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS);
+        memory.addBytes(MEBIBYTE / 2);
+        assertThat(listReservedBytes()).isEqualTo(Map.of("small_requests", MEBIBYTE / 2));
+        memory.addBytes(MEBIBYTE / 2);
+        assertThat(listReservedBytes()).isEqualTo(Map.of("batch_requests", MEBIBYTE));
+        memory.reserveAhead(99 * MEBIBYTE, Duration.ZERO);
+        assertThat(listReservedBytes()).isEqualTo(Map.of("large_requests", 100 * MEBIBYTE));
+        assertThatThrownBy(() -> memory.addBytes(HEAP_BYTES / 2)).hasMessageContaining("'large_requests'");
+        memory.retainBytes(16 * MEBIBYTE, MEBIBYTE);
+        assertThat(listReservedBytes()).isEqualTo(Map.of("large_requests", 17 * MEBIBYTE));
+
+        memory.close();
+
+        assertThatThrownBy(() -> memory.addBytes(1)).hasMessage("the request has ended");
+        assertThat(listReservedBytes()).isEmpty();
+    }
+
+    @Test
+    void admittedBatchGrowsWhileNewOnesAreRefusedAndNeverWaitsInItsOwnPool() {
+        RequestMemory admitted = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS);
+        admitted.addBytes(MEBIBYTE);
+        budget.reserveBytes(MemoryPool.BATCH_REQUESTS, 240 * MEBIBYTE);
+
+        assertThatThrownBy(() -> new RequestMemory(budget, MemoryPool.SMALL_REQUESTS).addBytes(MEBIBYTE))
+                .hasMessageContaining("'batch_requests'");
+        admitted.addBytes(15 * MEBIBYTE);
+        assertThatThrownBy(() -> admitted.reserveAhead(1, LONG_TIMEOUT)).hasMessageContaining("'batch_requests'");
+    }
+
     /** Each thread nests reservations of up to twice the limit in pool order, on random ones of two nodes. */
     @Test
     void nestedReservationsAcrossNodesFinishAndReleaseEverything() {
@@ -122,6 +155,12 @@ class MemoryBudgetTest {
         });
         assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isZero();
         assertThat(sumUsage(MemoryBudget.Usage::waiterCount)).isZero();
+    }
+
+    private Map<String, Long> listReservedBytes() {
+        return budget.listUsage().stream()
+                .filter(usage -> usage.reservedBytes() > 0)
+                .collect(Collectors.toMap(MemoryBudget.Usage::poolName, MemoryBudget.Usage::reservedBytes));
     }
 
     private long sumUsage(ToLongFunction<MemoryBudget.Usage> field) {

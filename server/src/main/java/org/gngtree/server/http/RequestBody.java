@@ -27,6 +27,9 @@ import tools.jackson.databind.module.SimpleModule;
 final class RequestBody {
     private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
+    /** An upload holds its memory for seconds, so the client loses least by trying another node at once. */
+    private static final Duration UPLOAD_WAIT = Duration.ZERO;
+
     /** Labels take up to two bytes per byte of JSON once parsed, and one more when they are encoded. */
     private static final int LABEL_COPY_COUNT = 3;
 
@@ -56,12 +59,16 @@ final class RequestBody {
     }
 
     byte[] readBytes(int limitBytes) {
+        return readBytes(limitBytes, UPLOAD_WAIT);
+    }
+
+    private byte[] readBytes(int limitBytes, Duration memoryTimeout) {
         try {
             if (contentLength < 0) {
                 // readAllBytes collects blocks and then copies them.
-                return openStream(limitBytes, 2).readAllBytes();
+                return openStream(limitBytes, 2, memoryTimeout).readAllBytes();
             }
-            var stream = new DataInputStream(openStream(limitBytes, 1));
+            var stream = new DataInputStream(openStream(limitBytes, 1, memoryTimeout));
             byte[] bytes = new byte[(int) contentLength];
             stream.readFully(bytes);
             return bytes;
@@ -73,8 +80,8 @@ final class RequestBody {
     <T> T readJson(Class<T> type, int limitBytes) {
         try {
             T value = type == ChunkLabels.class
-                    ? LABEL_MAPPER.readValue(openStream(limitBytes, LABEL_COPY_COUNT), type)
-                    : parseJson(readBytes(limitBytes), type);
+                    ? LABEL_MAPPER.readValue(openStream(limitBytes, LABEL_COPY_COUNT, UPLOAD_WAIT), type)
+                    : parseJson(readBytes(limitBytes, RequestMemory.MAX_WAIT), type);
             if (value == null) {
                 throw createInvalid("the document must be a JSON object, not null", null);
             }
@@ -113,10 +120,9 @@ final class RequestBody {
     }
 
     /** Returns the body as a stream that counts {@code copyCount} bytes of memory for each byte. */
-    private InputStream openStream(int limitBytes, int copyCount) {
+    private InputStream openStream(int limitBytes, int copyCount, Duration memoryTimeout) {
         checkSize(contentLength, limitBytes);
-        // Nothing has been transferred yet, so the client loses least by trying another node at once.
-        memory.reserveAhead(Math.max(0, contentLength) * copyCount, Duration.ZERO);
+        memory.reserveAhead(Math.max(0, contentLength) * copyCount, memoryTimeout);
         return new InputStream() {
             private long totalBytes;
 

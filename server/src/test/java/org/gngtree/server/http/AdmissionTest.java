@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.runtime.MemoryBudget;
@@ -57,9 +59,9 @@ class AdmissionTest {
     void limitsUploadsByTheirTotalSize() throws Exception {
         try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
             MemoryBudget budget = fixture.monitors.memory();
-            budget.reserveBytes(
-                    MemoryPool.UPLOADS,
-                    budget.getLimitBytes(MemoryPool.UPLOADS) - ImportSession.MAX_CHUNK_BYTES - (32 << 10));
+            // With a full cache, uploads have only their guarantee of 64 MiB.
+            budget.openReservation(MemoryPool.SHARD_CACHE).forceResize(ApiFixture.HEAP_BYTES);
+            holdRequests(fixture, UPLOAD, 4, 1);
             holdRequests(fixture, UPLOAD, ImportSession.MAX_CHUNK_BYTES, 1);
 
             // The client must receive each refusal although the server does not use the body that is being sent.
@@ -89,6 +91,38 @@ class AdmissionTest {
             assertThat(fixture.calls).isEmpty();
             fixture.startRequest(UPLOAD, removeLength(createBody(100_000))).join();
             assertThat(fixture.calls).containsExactly("uploadChunk[1,0,null,\"100000 bytes\"]");
+        }
+    }
+
+    @Test
+    void parsesLabelsFromTheStreamWithTheUsualErrors() throws Exception {
+        try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
+            String route = UPLOAD + "/labels";
+            Map.of(
+                            "{\"labels\": 1}",
+                            "'labels' must be an array",
+                            "{\"labels\": [[]]}",
+                            "'labels[0]' must be a string",
+                            "{\"labels\": [\"a\"",
+                            "malformed JSON",
+                            "{\"labels\": []} {}",
+                            "exactly one JSON object",
+                            "{\"labels\": [\"" + "x".repeat(1 << 20) + "\"]}",
+                            "at most 1024 bytes")
+                    .forEach((body, detail) ->
+                            assertProblem(fixture.sendRequest(route, body), ErrorCode.INVALID_REQUEST, detail));
+            BodyPublisher oversized =
+                    BodyPublishers.ofString("{\"labels\": [" + "\"\",".repeat(ImportSession.MAX_CHUNK_BYTES / 3));
+            assertProblem(
+                    fixture.startRequest(route, removeLength(oversized)).join(),
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "exceeds the limit");
+
+            String labels = ApiJson.MAPPER.writeValueAsString(IntStream.range(0, 600)
+                    .mapToObj(row -> row == 256 ? null : "λ".repeat(row % 3))
+                    .toList());
+            fixture.sendRequest(route, "{\"labels\": " + labels + "}");
+            assertThat(fixture.calls).containsExactly("uploadLabels[1,0," + labels + "]");
         }
     }
 
