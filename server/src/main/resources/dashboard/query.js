@@ -3,7 +3,7 @@
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createErrorNotice, createNote, createTable, getElement, setContent, showMessage } from './dom.js';
 import { formatCount, formatSeconds } from './format.js';
-import { parseVector } from './vector.js';
+import { parseNumber, parseVector } from './vector.js';
 
 /** The most hits that the page requests for a range query, and lists for any query. */
 const MAX_HIT_COUNT = 1000;
@@ -67,7 +67,7 @@ function readQuery() {
     case 'knn':
       return { ...query, vector: readVector('vector'), k: fields.k.valueAsNumber };
     case 'radius':
-      return { ...query, vector: readVector('vector'), radius: fields.radius.valueAsNumber, limit: MAX_HIT_COUNT };
+      return { ...query, vector: readVector('vector'), radius: parseNumber('radius', fields.radius.value), limit: MAX_HIT_COUNT };
     default:
       return { ...query, lower: readVector('lower'), upper: readVector('upper'), limit: MAX_HIT_COUNT };
   }

@@ -3,7 +3,7 @@
 
 import { compareNames, formatSeconds, sumValues } from './format.js';
 
-const LOCAL_STEP = /^(Build|Write|Sync) shard /;
+const LOCAL_STEPS = new Set(['Accumulate', 'CountChildren', 'Build', 'Write', 'Sync']);
 
 /** A delay counts if it exceeds this fraction of the build's duration, and MIN_DELAY_SECONDS. */
 const MIN_DELAY_FRACTION = 0.05;
@@ -25,7 +25,7 @@ function computeMedian(values) {
 
 /** Returns the `count` and the total `seconds` of each local `step` of a worker. */
 function summarizeLocalSteps(worker) {
-  return [...Map.groupBy(worker.spans.filter((span) => LOCAL_STEP.test(span.name)), getStep)]
+  return [...Map.groupBy(worker.spans.filter((span) => LOCAL_STEPS.has(getStep(span))), getStep)]
     .map(([step, spans]) => ({ step, count: spans.length, seconds: sumValues(spans.map((span) => span.duration_seconds)) }));
 }
 

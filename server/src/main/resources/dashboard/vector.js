@@ -21,11 +21,17 @@ export function parseVector(name, text) {
     if (value === '') {
       throw new Error(`${name} has no value at index ${index}`);
     }
-    if (!POINT_NUMBER.test(value) || !Number.isFinite(Number(value))) {
-      throw new Error(`${name} contains '${value}', which is not a finite number`);
-    }
-    return Number(value);
+    return parseNumber(name, value);
   });
+}
+
+/** Accepts a decimal point or a decimal comma. A number field may drop the comma, and so read 0,25 as 25. */
+export function parseNumber(name, text) {
+  const value = text.trim().replace(',', '.');
+  if (!POINT_NUMBER.test(value) || !Number.isFinite(Number(value))) {
+    throw new Error(`${name} contains '${text}', which is not a finite number`);
+  }
+  return Number(value);
 }
 
 /** Removes calls such as `np.float32(`, keyword arguments such as `dtype=float32`, brackets, quotes and a final separator. */
@@ -48,7 +54,7 @@ function splitValues(name, list) {
     return list.split(SEPARATOR);
   }
   if (fields.every((field) => COMMA_NUMBER.test(field))) {
-    return fields.map((field) => field.replace(',', '.'));
+    return fields;
   }
   const hasOtherSeparator = list.split(/[,\n]/).some((value) => SEPARATOR_WITHOUT_COMMA.test(value.trim()));
   if (hasOtherSeparator || list.split(/, +/).every((value) => COMMA_NUMBER.test(value))) {

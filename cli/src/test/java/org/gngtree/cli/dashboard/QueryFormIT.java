@@ -3,12 +3,15 @@ package org.gngtree.cli.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gngtree.cli.dashboard.ScriptedApi.formatAnswer;
 import static org.gngtree.cli.dashboard.ScriptedApi.formatDataset;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.gngtree.api.ErrorCode;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The query form must search what it shows, and show an answer only beside the query that produced it. */
@@ -141,39 +144,53 @@ class QueryFormIT extends DashboardFixture {
         assertThat(browser.listTexts(HIT_IDS)).containsExactly("7");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "0,5;-1,25",
-                "0,5\t-1,25\n",
-                "5,0E-01\n-1,25",
-                "\"0,5\",\"-1,25\"",
-                "0.5,-1.25,",
-                "[[ 0.5  \u22121.25]]",
-                "array([ 0.5 ,\n       -1.25], shape=(2,), dtype=float32)",
-                "[np.float32(0.5), np.float32(-1.25)]",
-                "tensor([ 0.5000, -1.2500], device='cuda:0', grad_fn=<SelectBackward0>)"
-            })
-    void readsAPastedVector(String text) throws InterruptedException {
+    @TestFactory
+    Stream<DynamicTest> readsAPastedVector() throws InterruptedException {
         openForm();
-        searchVector(text, "from version 1");
-        assertThat(api.queries.getLast().request().vector()).containsExactly(0.5, -1.25);
+        return Stream.of(
+                        "0,5;-1,25",
+                        "0,5\t-1,25\n",
+                        "5,0E-01\n-1,25",
+                        "\"0,5\",\"-1,25\"",
+                        "0.5,-1.25,",
+                        "[[ 0.5  \u22121.25]]",
+                        "array([ 0.5 ,\n       -1.25], shape=(2,), dtype=float32)",
+                        "[np.float32(0.5), np.float32(-1.25)]",
+                        "tensor([ 0.5000, -1.2500], device='cuda:0', grad_fn=<SelectBackward0>)")
+                .map(text -> dynamicTest(text, () -> {
+                    api.queries.clear();
+                    searchVector(text, "from version 1");
+                    assertThat(api.queries.getLast().request().vector()).containsExactly(0.5, -1.25);
+                }));
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            0,5;1,25           | vector [0.5, 1.25] has dimension 2, but prints has dimension 4
-            0,5, 1,25          | a comma in '0,5,' may be a decimal comma or a separator
-            1.234,5;2;3        | a comma in '1.234,5' may be a decimal comma or a separator
-            1,2,,3,4           | vector has no value at index 2
-            [[1, 2], [3, 4]]   | vector has several rows
-            [1, 2, ..., 3, 4]  | vector is abbreviated
-            """)
-    void refusesAVectorThatItCouldMisread(String text, String expectedMessage) throws InterruptedException {
+    @TestFactory
+    Stream<DynamicTest> refusesAVectorThatItCouldMisread() throws InterruptedException {
         api.setDatasets(formatDataset("prints", 4, 1));
         openForm();
-        searchVector(text, expectedMessage);
-        assertThat(api.queries).isEmpty();
+        return Stream.of(
+                createRefusalTest("0,5;1,25", "vector [0.5, 1.25] has dimension 2, but prints has dimension 4"),
+                createRefusalTest("0,5, 1,25", "a comma in '0,5,' may be a decimal comma or a separator"),
+                createRefusalTest("1.234,5;2;3", "a comma in '1.234,5' may be a decimal comma or a separator"),
+                createRefusalTest("1,2,,3,4", "vector has no value at index 2"),
+                createRefusalTest("[[1, 2], [3, 4]]", "vector has several rows"),
+                createRefusalTest("[1, 2, ..., 3, 4]", "vector is abbreviated"));
+    }
+
+    @Test
+    void readsARadiusWithADecimalComma() throws InterruptedException {
+        openForm();
+        browser.selectOption("radius");
+        browser.typeText("[name=radius]", "0,25");
+        searchVector("1 2", "from version 1");
+        assertThat(api.queries.getLast().request().radius()).isEqualTo(0.25);
+    }
+
+    private DynamicTest createRefusalTest(String text, String expectedMessage) {
+        return dynamicTest(text, () -> {
+            searchVector(text, expectedMessage);
+            assertThat(api.queries).isEmpty();
+        });
     }
 
     private void openForm() throws InterruptedException {

@@ -146,7 +146,7 @@ class StatusPanelsIT extends DashboardFixture {
                 .isLessThanOrEqualTo(390);
     }
 
-    /** Worker 137 is slow and late, 250 is so slow that it got one task, and 9 is late because it waited for a peer. */
+    /** Worker 137 is slow and late, 250 is so slow that it got one shard, and 9 is late because it waited for a peer. */
     @Test
     void findsTheStragglersAmong400Workers() throws Exception {
         api.setBuilds(formatBuild(1, "prints", COMMITTED));
