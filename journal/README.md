@@ -32,6 +32,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [schedule-clock](schedule-clock.md) | Schedules under clock jumps |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
 | | [python-client](python-client.md) | The client's HTTP layer |
+| | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
 | | [library-review](library-review.md) | The code against its libraries and file formats |
