@@ -114,6 +114,8 @@ files would be refused, so only the strongest signs count there.
 - **Hardwood reads past the end of valid files.** It looks at the first page header with a range sized by the whole column chunk, including the dictionary
   that precedes the page. A plain pyarrow file of 64 rows was refused as damaged, and so was the sample with a bare repeated field, which I had taken
   for a schema problem. Short ranges are now cut at the end of the file.
+- **A Parquet footer can declare 0 rows** although its row groups have some, as in `repeated_no_annotation.parquet` of apache/parquet-testing. Alone
+  such a file was refused, and among others it was skipped silently. The row groups are now added up. The repeated field itself was never the cause.
 - **jHDF drops the cause** of an I/O error while it reads the superblock, so an S3 outage looked like a damaged file. The channel records the failure.
   `SourceFailureTest` found this by failing each read in turn.
 - **Searching every field for line breaks** took CSV from 5.4-6.7 s to 8.1-9.4 s. Only the fields outside the vector need it.

@@ -94,7 +94,7 @@ pd.DataFrame({"name": labels, "vector": list(rows)}).to_json(
 )
 
 
-def write_repeated_field(path):
+def write_repeated_field(path, declared_row_count):
     """Writes `repeated float vector`, as parquet-protobuf does. A required list has the same pages."""
     schema = pa.schema([pa.field("vector", pa.list_(pa.field("element", pa.float32(), False)), False)])
     pq.write_table(pa.table({"vector": rows.tolist()}, schema), path, row_group_size=110, store_schema=False)
@@ -102,6 +102,7 @@ def write_repeated_field(path):
     root, _, repeated_group, element = metadata.schema
     element.name, element.repetition_type = "vector", repeated_group.repetition_type
     metadata.schema = [root, element]
+    metadata.num_rows = declared_row_count
     for row_group in metadata.row_groups:
         row_group.columns[0].meta_data[3] = ["vector"]  # Thrift field 3 is path_in_schema.
     contents = path.read_bytes()
@@ -110,7 +111,8 @@ def write_repeated_field(path):
     path.write_bytes(contents[: -8 - old_footer_size] + footer + struct.pack("<I", len(footer)) + b"PAR1")
 
 
-write_repeated_field(Path("samples/repeated.parquet"))
+write_repeated_field(Path("samples/repeated.parquet"), ROW_COUNT)
+write_repeated_field(Path("samples/zero-row-count.parquet"), 0)
 
 # Three rows of dimension 24, whose values count from -9 in steps of 0.25.
 wide_rows = (np.arange(72, dtype="f4") / 4 - 9).reshape(3, 24)

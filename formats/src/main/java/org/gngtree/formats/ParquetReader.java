@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import dev.hardwood.HardwoodContext;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
@@ -60,9 +61,12 @@ final class ParquetReader extends RecordReader {
         return vectorColumns.stream().allMatch(ParquetColumn::fitsFloat32);
     }
 
+    /** Some writers leave the total in the metadata at 0, so the row groups are added up. */
     @Override
     public long countRows() throws IOException {
-        return getFile().getFileMetaData().numRows();
+        return getFile().getFileMetaData().rowGroups().stream()
+                .mapToLong(RowGroup::numRows)
+                .sum();
     }
 
     @Override

@@ -69,6 +69,7 @@ class AllFormatsTest {
                 "pandas.jsonl.gz",
                 "brotli.parquet",
                 "lz4.parquet",
+                "zero-row-count.parquet",
                 "repeated.parquet"
             })
     void sameRowsGiveSameTreeDigest(String name) throws IOException {
