@@ -132,6 +132,25 @@ class ImportIT {
     }
 
     @Test
+    void fileWithoutFingerprintIsRecognizedByItsRowsAndLabels() throws IOException {
+        try (GngTreeClient client = createClient()) {
+            long importId = client.beginImport("uploaded", new ImportRequest(1, 3), null)
+                    .id();
+            client.uploadChunk(importId, 0, null, new byte[2 * Float.BYTES]);
+            client.uploadLabels(importId, 0, List.of("a", "b"));
+            client.uploadChunk(importId, 1, null, new byte[Float.BYTES]);
+            client.uploadLabels(importId, 1, List.of("c"));
+            client.commitImport(importId, 2);
+        }
+        assertThat(importLastRow("c,0.0")).isEqualTo(3);
+        runApiCommand("dataset", "remove-file", "uploaded", "--id", 1).assertSuccess();
+
+        assertThat(importLastRow("c,0.0")).isZero();
+        assertThat(importLastRow("d,0.0")).isEqualTo(3);
+        assertThat(importLastRow("c,0.5")).isEqualTo(6);
+    }
+
+    @Test
     void rollbackRestoresRemovedFileOnlyOnRequest() {
         importRows(
                 "erased",
@@ -339,6 +358,11 @@ class ImportIT {
                 .parseJson()
                 .get("row_count")
                 .asLong();
+    }
+
+    private static long importLastRow(String row) throws IOException {
+        Path file = Files.writeString(directory.resolve("uploaded.csv"), "name,x\na,0.0\nb,0.0\n" + row + "\n");
+        return importRows("uploaded", file, "--label-column=name", "--skip-imported");
     }
 
     private static Path generateFile(Path file, int rowCount) {

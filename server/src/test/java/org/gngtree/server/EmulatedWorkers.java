@@ -189,7 +189,9 @@ final class EmulatedWorkers {
                             catalog.historyHash(),
                             AppliedHistory.NONE,
                             catalog.revision() == 0,
-                            hasHeartbeat ? new Heartbeat(name, 1L << 50, catalog.revision(), Set.of(), Set.of()) : null,
+                            hasHeartbeat
+                                    ? new Heartbeat(name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of())
+                                    : null,
                             Set.of()));
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
                     maxSilentCount.accumulateAndGet(reply.silentNodes().size(), Math::max);

@@ -3,10 +3,16 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.Command;
 import org.gngtree.simulation.check.DatasetHistory;
+import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.workload.Importer;
 import org.junit.jupiter.api.Test;
@@ -48,6 +54,61 @@ class BuildQueueTest {
 
             checkOvertaking(BuildState.RUNNING, () -> holders.forEach(scripted.cluster::startNode));
         });
+    }
+
+    /** The restarted coordinators have no heartbeat of any worker when they find the queued build. */
+    @Test
+    void missingDiskReportsAreNoShortage() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(100, false);
+            List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
+            workers.forEach(worker -> worker.getMachine().getProcess().pauseProcess());
+            restartNodes(scripted.cluster.listNodes(node -> !node.isWorker()));
+            List<String> reasons = recordWaitingReasons();
+
+            long buildId = scripted.builds.submitBuild(scripted.dataset);
+            scripted.client.sleep(Duration.ofMillis(100));
+            workers.forEach(worker -> worker.getMachine().getProcess().resumeProcess());
+
+            assertThat(awaitBuild(buildId).version()).isEqualTo(1);
+            assertThat(reasons).noneMatch(reason -> reason.contains("disk space"));
+        });
+    }
+
+    @Test
+    void firstHeartbeatReportsTheDiskSpace() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(100, false);
+            restartNodes(scripted.cluster.listNodes(SimulatedNode::isWorker));
+
+            for (int pollCount = 0; pollCount < 30; pollCount++) {
+                scripted.client.sleep(Duration.ofMillis(100));
+                assertThat(scripted.client
+                                .callNode(scripted.cluster.getNode("coordinator-0"), ClusterApi::getClusterStatus)
+                                .nodes())
+                        .filteredOn(node -> node.role() == NodeRole.WORKER)
+                        .hasSize(5)
+                        .allSatisfy(node -> assertThat(node.usableDiskBytes()).isPositive());
+            }
+        });
+    }
+
+    private void restartNodes(List<SimulatedNode> nodes) {
+        nodes.forEach(node -> node.getMachine().killProcess());
+        nodes.forEach(scripted.cluster::startNode);
+    }
+
+    private List<String> recordWaitingReasons() {
+        List<String> reasons = new ArrayList<>();
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                if (command instanceof BuildCommands.ReportProgress report) {
+                    reasons.add(String.valueOf(report.progress().waitingReason()));
+                }
+            }
+        });
+        return reasons;
     }
 
     private void checkOvertaking(BuildState waitingState, Runnable recovery) {

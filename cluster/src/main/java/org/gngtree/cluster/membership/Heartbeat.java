@@ -25,15 +25,6 @@ public record Heartbeat(
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */
     private static final Duration INTERVAL_PER_MEMBER = Duration.ofMillis(3);
 
-    public Heartbeat(
-            String node,
-            long usableDiskBytes,
-            long reconciledRevision,
-            Set<String> missingBlobs,
-            Set<String> unlistedBlobs) {
-        this(node, usableDiskBytes, 0, reconciledRevision, missingBlobs, unlistedBlobs);
-    }
-
     /** Returns the pause between two heartbeats of a worker in a cluster of {@code memberCount} nodes. */
     public static Duration getInterval(int memberCount) {
         return Collections.max(List.of(MIN_INTERVAL, INTERVAL_PER_MEMBER.multipliedBy(memberCount)));

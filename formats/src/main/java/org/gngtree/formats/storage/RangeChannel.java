@@ -2,11 +2,9 @@ package org.gngtree.formats.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.NonWritableChannelException;
-import java.nio.channels.SeekableByteChannel;
 
 /** Reads through range requests, whose size doubles while the reads are sequential. */
-final class RangeChannel implements SeekableByteChannel {
+final class RangeChannel extends ReadOnlyChannel {
     private static final int MIN_RANGE_BYTES = 64 << 10;
 
     private final long size;
@@ -15,8 +13,6 @@ final class RangeChannel implements SeekableByteChannel {
 
     private byte[] range = new byte[0];
     private long rangePosition;
-    private long position;
-    private boolean open = true;
 
     RangeChannel(long size, int maxRangeBytes, RangeReader reader) {
         this.size = size;
@@ -26,6 +22,7 @@ final class RangeChannel implements SeekableByteChannel {
 
     @Override
     public int read(ByteBuffer destination) throws IOException {
+        long position = position();
         if (position >= size) {
             return -1;
         }
@@ -39,44 +36,13 @@ final class RangeChannel implements SeekableByteChannel {
         int offset = (int) (position - rangePosition);
         int byteCount = Math.min(destination.remaining(), range.length - offset);
         destination.put(range, offset, byteCount);
-        position += byteCount;
+        position(position + byteCount);
         return byteCount;
-    }
-
-    @Override
-    public long position() {
-        return position;
-    }
-
-    @Override
-    public SeekableByteChannel position(long newPosition) {
-        position = newPosition;
-        return this;
     }
 
     @Override
     public long size() {
         return size;
-    }
-
-    @Override
-    public int write(ByteBuffer source) {
-        throw new NonWritableChannelException();
-    }
-
-    @Override
-    public SeekableByteChannel truncate(long newSize) {
-        throw new NonWritableChannelException();
-    }
-
-    @Override
-    public boolean isOpen() {
-        return open;
-    }
-
-    @Override
-    public void close() {
-        open = false;
     }
 
     /** Returns exactly {@code byteCount} bytes. */
