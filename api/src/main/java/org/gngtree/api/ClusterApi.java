@@ -111,8 +111,12 @@ public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/query-batch}: returns {@code {"answers": [...]}}, all of one version. */
     List<Answer> runQueryBatch(String dataset, QueryBatchRequest request);
 
-    /** {@code GET /v1/datasets/{name}/rows/{id}}: reads a row from the stored input. Needs no coordinator. */
-    StoredRow getRow(String dataset, long id);
+    /** {@code GET /v1/datasets/{name}/rows/{id}[?known_generation=G]}: reads a stored row. Needs no coordinator. */
+    StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration);
+
+    default StoredRow getRow(String dataset, long id) {
+        return getRow(dataset, id, null);
+    }
 
     /** {@code POST /v1/datasets/{name}/scan}: answers by a full scan of the version's input, without the index. */
     Answer runScan(String dataset, QueryRequest request);
@@ -123,8 +127,13 @@ public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/verify[?version=V]}: rereads every shard and the input. */
     VerifyReport verifyVersion(String dataset, @Nullable Long version);
 
-    /** {@code GET /v1/datasets/{name}/tree[?version=V&path=P]}: one node of the tree. Needs no coordinator. */
-    TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path);
+    /** {@code GET /v1/datasets/{name}/tree[?version=V&path=P&known_generation=G]}: one tree node. Needs no coordinator. */
+    TreeNodeStatus getTreeNode(
+            String dataset, @Nullable Long version, @Nullable String path, @Nullable Long knownGeneration);
+
+    default TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path) {
+        return getTreeNode(dataset, version, path, null);
+    }
 
     /** {@code GET /v1/node}: describes the node that receives the request. Needs no coordinator. */
     NodeStatus getNodeStatus();

@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param columnNames the names of the axes in the first import that had any, or an empty list
  * @param normalized whether every row was scaled to length 1
+ * @param generation greater than that of any deleted dataset that had the same name and any rows. A read that names it
+ *     as its {@code knownGeneration} is never answered from such a dataset, even by a node that has missed the deletion.
  */
 public record DatasetStatus(
         String name,
@@ -15,7 +17,8 @@ public record DatasetStatus(
         int retainedVersionCount,
         List<String> columnNames,
         boolean normalized,
-        List<Version> versions) {
+        List<Version> versions,
+        long generation) {
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */
     public record Version(long version, long buildId, long rowCount, String treeDigest) {}

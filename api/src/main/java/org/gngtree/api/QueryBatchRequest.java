@@ -1,5 +1,6 @@
 package org.gngtree.api;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,20 +9,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
+ * @param knownGeneration see {@link DatasetStatus#generation}; the Java client sets it
  * @param timeoutSeconds the timeout of the whole batch
  */
 public record QueryBatchRequest(
         @Nullable List<QueryRequest> queries,
         @Nullable Long version,
         @Nullable Long minVersion,
+        @Nullable Long knownGeneration,
         @Nullable Double timeoutSeconds) {
     public static final int MAX_QUERY_COUNT = 256;
 
     /** The largest sum of k. It bounds the work of a batch, whose kNN queries all run at the interactive priority. */
     public static final int MAX_NEIGHBOUR_COUNT = 100_000;
 
+    @JsonCreator
+    public QueryBatchRequest {}
+
+    public QueryBatchRequest(
+            @Nullable List<QueryRequest> queries,
+            @Nullable Long version,
+            @Nullable Long minVersion,
+            @Nullable Double timeoutSeconds) {
+        this(queries, version, minVersion, null, timeoutSeconds);
+    }
+
     /** Returns a batch for the latest version. */
     public static QueryBatchRequest create(List<QueryRequest> queries) {
         return new QueryBatchRequest(queries, null, null, null);
+    }
+
+    public QueryBatchRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
+        return new QueryBatchRequest(queries, version, minVersion, newKnownGeneration, timeoutSeconds);
     }
 }

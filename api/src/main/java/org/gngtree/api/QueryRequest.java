@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param squaredRadius matches the rows whose squared distance is at most this value
  * @param version the exact version to search; by default the latest one
  * @param minVersion the oldest version that may answer
+ * @param knownGeneration see {@link DatasetStatus#generation}; the Java client sets it
  * @param afterId radius and box only: return just the hits with a greater id
  * @param limit radius and box only: return just this many hits, those with the smallest ids
  * @param timeoutSeconds the time after which the query fails and its work is cancelled; at most and by default 30
@@ -28,6 +29,7 @@ public record QueryRequest(
         double @Nullable [] upper,
         @Nullable Long version,
         @Nullable Long minVersion,
+        @Nullable Long knownGeneration,
         @Nullable Long afterId,
         @Nullable Integer limit,
         @Nullable Double timeoutSeconds,
@@ -52,11 +54,15 @@ public record QueryRequest(
     }
 
     public QueryRequest withVersion(@Nullable Long newVersion) {
-        return withVersionFields(newVersion, minVersion);
+        return withVersionFields(newVersion, minVersion, knownGeneration);
     }
 
     public QueryRequest withMinVersion(@Nullable Long newMinVersion) {
-        return withVersionFields(version, newMinVersion);
+        return withVersionFields(version, newMinVersion, knownGeneration);
+    }
+
+    public QueryRequest withKnownGeneration(@Nullable Long newKnownGeneration) {
+        return withVersionFields(version, minVersion, newKnownGeneration);
     }
 
     public QueryRequest withPage(@Nullable Long newAfterId, @Nullable Integer newLimit) {
@@ -84,10 +90,11 @@ public record QueryRequest(
             double @Nullable [] lower,
             double @Nullable [] upper) {
         return new QueryRequest(
-                type, vector, k, radius, squaredRadius, lower, upper, null, null, null, null, null, null, null);
+                type, vector, k, radius, squaredRadius, lower, upper, null, null, null, null, null, null, null, null);
     }
 
-    private QueryRequest withVersionFields(@Nullable Long newVersion, @Nullable Long newMinVersion) {
+    private QueryRequest withVersionFields(
+            @Nullable Long newVersion, @Nullable Long newMinVersion, @Nullable Long newKnownGeneration) {
         return new QueryRequest(
                 type,
                 vector,
@@ -98,6 +105,7 @@ public record QueryRequest(
                 upper,
                 newVersion,
                 newMinVersion,
+                newKnownGeneration,
                 afterId,
                 limit,
                 timeoutSeconds,
@@ -121,6 +129,7 @@ public record QueryRequest(
                 upper,
                 version,
                 minVersion,
+                knownGeneration,
                 newAfterId,
                 newLimit,
                 newTimeoutSeconds,

@@ -1,4 +1,4 @@
 package org.gngtree.api;
 
-/** One row of a dataset, exactly as it was stored. */
-public record StoredRow(long id, float[] vector) {}
+/** One row of a dataset, exactly as it was stored, with the dataset's {@link DatasetStatus#generation}. */
+public record StoredRow(long id, float[] vector, long generation) {}

@@ -24,6 +24,12 @@ record ApiCall(
         return new ApiCall(method, path, null, null, false);
     }
 
+    /** Appends the query parameter {@code name}, unless {@code value} is null. */
+    ApiCall withParameter(String name, @Nullable Long value) {
+        String suffix = value == null ? "" : (path.contains("?") ? "&" : "?") + name + "=" + value;
+        return new ApiCall(method, path + suffix, body, idempotencyKey, longRunning);
+    }
+
     ApiCall withJson(Object value) {
         byte[] json = ApiJson.MAPPER.writeValueAsBytes(value);
         return withBody(new Body("application/json", json, json.length));

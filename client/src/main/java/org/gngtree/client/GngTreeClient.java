@@ -48,8 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class GngTreeClient implements ClusterApi, AutoCloseable {
     private final HttpSender sender;
     private final FailoverCaller caller;
-
-    private record DatasetList(List<DatasetStatus> datasets) {}
+    private final DatasetCaller datasets;
 
     private record BuildList(List<BuildStatus> builds) {}
 
@@ -63,16 +62,16 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
 
     private record ScheduleList(List<ScheduleStatus> schedules) {}
 
-    private record AnswerList(List<Answer> answers) {}
-
     public GngTreeClient(ClientOptions options) {
         sender = new HttpSender(options);
         caller = new FailoverCaller(options, sender);
+        datasets = new DatasetCaller(caller, new KnownGenerations());
     }
 
-    private GngTreeClient(HttpSender sender, FailoverCaller caller) {
+    private GngTreeClient(HttpSender sender, FailoverCaller caller, DatasetCaller datasets) {
         this.sender = sender;
         this.caller = caller;
+        this.datasets = datasets.withCaller(caller);
     }
 
     /**
@@ -84,7 +83,7 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     GngTreeClient createView(int endpointIndex) {
-        return new GngTreeClient(sender, caller.withFirstEndpoint(endpointIndex));
+        return new GngTreeClient(sender, caller.withFirstEndpoint(endpointIndex), datasets);
     }
 
     List<URI> getEndpoints() {
@@ -137,7 +136,7 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     @Override
     public DatasetStatus commitImport(long importId, int chunkCount) {
         String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
-        return fetchRecord(ApiCall.create("POST", path), DatasetStatus.class);
+        return datasets.fetchStatus(ApiCall.create("POST", path));
     }
 
     @Override
@@ -153,31 +152,28 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     @Override
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey) {
         ApiCall call = createDatasetCall("POST", dataset, "/generate").withJson(request);
-        return fetchRecord(call.withIdempotencyKey(idempotencyKey).markLongRunning(), DatasetStatus.class);
+        return datasets.fetchStatus(call.withIdempotencyKey(idempotencyKey).markLongRunning());
     }
 
     @Override
     public List<DatasetStatus> listDatasets() {
-        return fetchRecord(ApiCall.create("GET", "/v1/datasets"), DatasetList.class)
-                .datasets();
+        return datasets.fetchStatuses(ApiCall.create("GET", "/v1/datasets"));
     }
 
     @Override
     public DatasetStatus getDataset(String dataset) {
-        return fetchRecord(createDatasetCall("GET", dataset, ""), DatasetStatus.class);
+        return datasets.fetchStatus(createDatasetCall("GET", dataset, ""));
     }
 
     @Override
     public void deleteDataset(String dataset, @Nullable String idempotencyKey) {
-        caller.executeCall(createDatasetCall("DELETE", dataset, "").withIdempotencyKey(idempotencyKey));
+        datasets.deleteDataset(dataset, createDatasetCall("DELETE", dataset, "").withIdempotencyKey(idempotencyKey));
     }
 
     @Override
     public DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey) {
-        return fetchRecord(
-                createDatasetCall("PUT", dataset, "/retention?version_count=" + versionCount)
-                        .withIdempotencyKey(idempotencyKey),
-                DatasetStatus.class);
+        return datasets.fetchStatus(createDatasetCall("PUT", dataset, "/retention?version_count=" + versionCount)
+                .withIdempotencyKey(idempotencyKey));
     }
 
     @Override
@@ -185,7 +181,7 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
             String dataset, long version, boolean allowRemovedFiles, @Nullable String idempotencyKey) {
         ApiCall call = createDatasetCall(
                 "POST", dataset, "/rollback?version=" + version + "&allow_removed_files=" + allowRemovedFiles);
-        return fetchRecord(call.withIdempotencyKey(idempotencyKey), DatasetStatus.class);
+        return datasets.fetchStatus(call.withIdempotencyKey(idempotencyKey));
     }
 
     @Override
@@ -202,7 +198,7 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
 
     @Override
     public DatasetStatus removeFile(String dataset, long fileId) {
-        return fetchRecord(createDatasetCall("DELETE", dataset, "/files/" + fileId), DatasetStatus.class);
+        return datasets.fetchStatus(createDatasetCall("DELETE", dataset, "/files/" + fileId));
     }
 
     @Override
@@ -258,34 +254,29 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
 
     @Override
     public Answer runQuery(String dataset, QueryRequest request) {
-        return fetchRecord(createDatasetCall("POST", dataset, "/query").withJson(request), Answer.class);
+        return datasets.fetchAnswer(dataset, createDatasetCall("POST", dataset, "/query"), request);
     }
 
     @Override
     public List<Answer> runQueryBatch(String dataset, QueryBatchRequest request) {
-        return fetchRecord(createDatasetCall("POST", dataset, "/query-batch").withJson(request), AnswerList.class)
-                .answers();
+        return datasets.fetchAnswers(dataset, createDatasetCall("POST", dataset, "/query-batch"), request);
     }
 
     @Override
-    public StoredRow getRow(String dataset, long id) {
-        return fetchRecord(createDatasetCall("GET", dataset, "/rows/" + id), StoredRow.class);
+    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
+        return datasets.fetchRow(dataset, createDatasetCall("GET", dataset, "/rows/" + id), knownGeneration);
     }
 
     @Override
     public Answer runScan(String dataset, QueryRequest request) {
-        return fetchRecord(
-                createDatasetCall("POST", dataset, "/scan").withJson(request).markLongRunning(), Answer.class);
+        return datasets.fetchAnswer(
+                dataset, createDatasetCall("POST", dataset, "/scan").markLongRunning(), request);
     }
 
     @Override
     public List<Answer> runScanBatch(String dataset, QueryBatchRequest request) {
-        return fetchRecord(
-                        createDatasetCall("POST", dataset, "/scan-batch")
-                                .withJson(request)
-                                .markLongRunning(),
-                        AnswerList.class)
-                .answers();
+        return datasets.fetchAnswers(
+                dataset, createDatasetCall("POST", dataset, "/scan-batch").markLongRunning(), request);
     }
 
     @Override
@@ -295,10 +286,11 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path) {
-        String suffix = "/tree?path=" + URLEncoder.encode(path == null ? "" : path, StandardCharsets.UTF_8)
-                + (version == null ? "" : "&version=" + version);
-        return fetchRecord(createDatasetCall("GET", dataset, suffix), TreeNodeStatus.class);
+    public TreeNodeStatus getTreeNode(
+            String dataset, @Nullable Long version, @Nullable String path, @Nullable Long knownGeneration) {
+        String suffix = "/tree?path=" + URLEncoder.encode(path == null ? "" : path, StandardCharsets.UTF_8);
+        return datasets.fetchTreeNode(
+                dataset, createDatasetCall("GET", dataset, suffix).withParameter("version", version), knownGeneration);
     }
 
     @Override

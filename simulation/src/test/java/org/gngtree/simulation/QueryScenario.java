@@ -38,6 +38,16 @@ final class QueryScenario {
         return client.callNode(cluster.getNode("worker-0"), call);
     }
 
+    /** Builds {@link #DATASET} again, and returns the new version. */
+    long buildVersion() {
+        long buildId = callApi(api -> api.submitBuild(DATASET, new BuildRequest(null, null, null), null))
+                .id();
+        while (callApi(api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
+            client.sleep(Duration.ofMillis(100));
+        }
+        return callApi(api -> api.getBuild(buildId)).version();
+    }
+
     /** Runs {@code importer}, which fills {@link #DATASET}, builds a version, and then runs {@code checks}. */
     void runChecks(Runnable importer, Runnable checks) {
         AtomicBoolean isComplete = new AtomicBoolean();

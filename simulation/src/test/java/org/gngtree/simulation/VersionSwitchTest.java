@@ -13,8 +13,6 @@ import java.util.function.Function;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
-import org.gngtree.api.BuildRequest;
-import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryPlan;
@@ -55,7 +53,7 @@ class VersionSwitchTest {
                 listReads().forEach(read -> readers.add(client.startTask(() -> repeatRead(node, read))));
             }
             for (int round = 0; round < 2; round++) {
-                long version = buildVersion();
+                long version = scenario.buildVersion();
                 scenario.callApi(api -> api.rollBackDataset(DATASET, version, null));
             }
             client.sleep(Duration.ofMillis(200));
@@ -96,14 +94,5 @@ class VersionSwitchTest {
             client.sleep(Duration.ofMillis(1));
         }
         assertThat(results).as(read.getKey()).hasSize(1);
-    }
-
-    private long buildVersion() {
-        long buildId = scenario.callApi(api -> api.submitBuild(DATASET, new BuildRequest(null, null, null), null))
-                .id();
-        while (scenario.callApi(api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
-            client.sleep(Duration.ofMillis(100));
-        }
-        return scenario.callApi(api -> api.getBuild(buildId)).version();
     }
 }

@@ -194,7 +194,13 @@ public record Catalog(
                 dataset.retainedVersionCount(),
                 schema.columnNames(),
                 schema.normalized(),
-                versions);
+                versions,
+                getGeneration(name));
+    }
+
+    /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */
+    public long getGeneration(String name) {
+        return tombstones.getOrDefault(name, Dataset.Tombstone.NONE).lastFileId() + 1;
     }
 
     private static <T> T requireFound(@Nullable T value, String description) {

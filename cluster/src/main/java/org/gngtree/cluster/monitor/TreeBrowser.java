@@ -14,6 +14,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.ShardCache;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -37,10 +38,12 @@ public final class TreeBrowser {
     private static final HedgePolicy HEDGE_POLICY = new HedgePolicy(Duration.ofSeconds(1), 4, Duration.ofSeconds(2));
 
     private final NodeContext node;
+    private final CatalogReader catalogReader;
     private final ManifestCache manifests;
 
-    public TreeBrowser(NodeContext node, ManifestCache manifests, ShardCache shards) {
+    public TreeBrowser(NodeContext node, CatalogReader catalogReader, ManifestCache manifests, ShardCache shards) {
         this.node = node;
+        this.catalogReader = catalogReader;
         this.manifests = manifests;
         node.rpc()
                 .registerHandler(
@@ -54,10 +57,13 @@ public final class TreeBrowser {
     }
 
     /** Describes the node at {@code path}, or the root if that is null or empty. */
-    public TreeNodeStatus describeNode(String dataset, @Nullable Long versionNumber, @Nullable String path) {
+    public TreeNodeStatus describeNode(
+            String dataset, @Nullable Long versionNumber, @Nullable String path, @Nullable Long knownGeneration) {
         List<Integer> childIndexes = parsePath(path);
-        Catalog catalog = node.catalogClient()
-                .requireCatalog(candidate -> candidate.requireDataset(dataset).requireVersion(versionNumber));
+        Catalog catalog = catalogReader.lookUp(dataset, knownGeneration, candidate -> {
+            candidate.requireDataset(dataset).requireVersion(versionNumber);
+            return candidate;
+        });
         Version version = catalog.requireDataset(dataset).requireVersion(versionNumber);
         Manifest manifest = manifests.getManifest(catalog, version.buildId()).manifest();
         UpperTree tree = manifest.getUpperTree();

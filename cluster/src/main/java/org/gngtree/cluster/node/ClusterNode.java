@@ -17,6 +17,7 @@ import org.gngtree.cluster.monitor.QueryStatisticsCollector;
 import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
+import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.QueryService;
 import org.gngtree.cluster.query.SearchService;
 import org.gngtree.cluster.query.ShardCache;
@@ -43,6 +44,7 @@ public final class ClusterNode {
     private final BlobStore store;
     private final DiskProbe diskProbe;
     private final ReplicaReconciler reconciler;
+    private final CatalogReader catalogReader;
     private final VersionLoader versionLoader;
     private final BuildServices buildServices;
     private final BuildRecorder recorder;
@@ -62,6 +64,7 @@ public final class ClusterNode {
         ShardCache shards = new ShardCache(node, store, shardRoles);
         diskProbe = new DiskProbe(node.tasks(), store);
         reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe);
+        catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
@@ -77,11 +80,11 @@ public final class ClusterNode {
         api = new NodeApi(
                 node,
                 IngestServices.create(node, store, replicator, labelStore, runtime.importSources()),
-                new QueryService(node, manifests),
+                new QueryService(node, catalogReader, manifests),
                 new VersionVerifier(node, store, manifests),
                 versionLoader,
                 profiler,
-                new TreeBrowser(node, manifests, shards),
+                new TreeBrowser(node, catalogReader, manifests, shards),
                 new QueryStatisticsCollector(node, queryCounters),
                 coordinator);
     }
@@ -99,6 +102,7 @@ public final class ClusterNode {
             reconciler.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             node.scheduler().startThread(this::sendHeartbeats);
+            startMaintenance("Detecting pauses", catalogReader::checkForPause);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;

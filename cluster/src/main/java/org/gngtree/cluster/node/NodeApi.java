@@ -262,8 +262,8 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public StoredRow getRow(String dataset, long id) {
-        return queries.getRow(dataset, id);
+    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
+        return queries.getRow(dataset, id, knownGeneration);
     }
 
     @Override
@@ -282,8 +282,9 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public TreeNodeStatus getTreeNode(String dataset, @Nullable Long version, @Nullable String path) {
-        return treeBrowser.describeNode(dataset, version, path);
+    public TreeNodeStatus getTreeNode(
+            String dataset, @Nullable Long version, @Nullable String path, @Nullable Long knownGeneration) {
+        return treeBrowser.describeNode(dataset, version, path, knownGeneration);
     }
 
     @Override

@@ -103,13 +103,18 @@ public final class QueryParser {
         for (QueryRequest query : queries) {
             String name = "queries[" + checked.size() + "]";
             Arguments.checkPresent(name, query);
-            if (query.version() != null || query.minVersion() != null || query.timeoutSeconds() != null) {
+            if (query.version() != null
+                    || query.minVersion() != null
+                    || query.knownGeneration() != null
+                    || query.timeoutSeconds() != null) {
                 throw new ApiException(
                         ErrorCode.INVALID_REQUEST,
-                        name + ": 'version', 'min_version' and 'timeout_seconds' belong to the batch");
+                        name
+                                + ": 'version', 'min_version', 'known_generation' and 'timeout_seconds' belong to the batch");
             }
             checked.add(query.withVersion(batch.version())
                     .withMinVersion(batch.minVersion())
+                    .withKnownGeneration(batch.knownGeneration())
                     .withTimeout(batch.timeoutSeconds()));
         }
         return checked;

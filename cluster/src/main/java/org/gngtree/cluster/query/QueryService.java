@@ -34,14 +34,16 @@ import org.jspecify.annotations.Nullable;
 public final class QueryService {
 
     private final NodeContext node;
+    private final CatalogReader catalogReader;
     private final ManifestCache manifests;
     private final LabelLookup labels;
     private final SearchRoutes routes;
     private final ConnectionWarmer connectionWarmer;
     private final QueryAdmission admission;
 
-    public QueryService(NodeContext node, ManifestCache manifests) {
+    public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests) {
         this.node = node;
+        this.catalogReader = catalogReader;
         this.manifests = manifests;
         this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
         this.routes = new SearchRoutes(node);
@@ -63,8 +65,8 @@ public final class QueryService {
     }
 
     /** Reads a row from a replica of its chunk. */
-    public StoredRow getRow(String dataset, long id) {
-        return new RowFetcher(node).fetchRow(dataset, id);
+    public StoredRow getRow(String dataset, long id, @Nullable Long knownGeneration) {
+        return new RowFetcher(node, catalogReader).fetchRow(dataset, id, knownGeneration);
     }
 
     /** Answers by scanning the input of the version. The timeout and the explanation apply only to the index. */
@@ -100,7 +102,8 @@ public final class QueryService {
                 answer.squaredDistances(),
                 labels == null ? null : List.copyOf(labels),
                 answer.elapsedSeconds(),
-                answer.explain());
+                answer.explain(),
+                answer.generation());
     }
 
     private List<Answer> scanInput(String dataset, List<QueryRequest> requests, RequestMemory memory) {
@@ -178,25 +181,22 @@ public final class QueryService {
                     hits.get(index).squaredDistances(),
                     fetched == null ? null : fetched.lists().get(index),
                     elapsedSeconds,
-                    explainer.apply(index)));
+                    explainer.apply(index),
+                    pinned.generation()));
         }
         return answers;
     }
 
     /** Returns what {@link #pinVersion} would return if that needs no call to a coordinator. */
     private Optional<PinnedVersion> findLocalVersion(String dataset, QueryRequest request) {
-        try {
-            return node.catalogClient().isSynchronized()
-                    ? Optional.of(findVersion(node.getCatalog(), dataset, request))
-                    : Optional.empty();
-        } catch (ApiException error) {
-            return Optional.empty();
-        }
+        return catalogReader.tryLookUp(
+                dataset, request.knownGeneration(), catalog -> findVersion(catalog, dataset, request));
     }
 
     /** Returns the version that {@code request} selects. */
     private PinnedVersion pinVersion(String dataset, QueryRequest request) {
-        return node.catalogClient().lookUp(catalog -> findVersion(catalog, dataset, request));
+        return catalogReader.lookUp(
+                dataset, request.knownGeneration(), catalog -> findVersion(catalog, dataset, request));
     }
 
     private static void checkDimensions(PinnedVersion pinned, String dataset, List<Query> queries) {
@@ -220,6 +220,6 @@ public final class QueryService {
                     ErrorCode.UNAVAILABLE,
                     "min_version is " + minVersion + ", but the latest version is " + current.lastVersionNumber());
         }
-        return new PinnedVersion(catalog, current.requireVersion(request.version()));
+        return new PinnedVersion(catalog, current.requireVersion(request.version()), catalog.getGeneration(dataset));
     }
 }

@@ -13,6 +13,7 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.shard.ChunkFile;
+import org.jspecify.annotations.Nullable;
 
 /** Reads single rows by id from the chunks of a dataset, so a row is available before any version indexes it. */
 final class RowFetcher {
@@ -20,17 +21,20 @@ final class RowFetcher {
             "query.row", RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, RowRequest.class, StoredRow.class);
 
     private final NodeContext node;
+    private final CatalogReader catalogReader;
 
-    RowFetcher(NodeContext node) {
+    RowFetcher(NodeContext node, CatalogReader catalogReader) {
         this.node = node;
+        this.catalogReader = catalogReader;
     }
 
     static void registerHandler(NodeContext node, BlobStore store) {
         node.rpc().registerHandler(READ_ROW, request -> readRow(store, request));
     }
 
-    StoredRow fetchRow(String dataset, long id) {
-        RowLocation location = node.catalogClient().lookUp(catalog -> locateRow(catalog, dataset, id));
+    StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration) {
+        RowLocation location =
+                catalogReader.lookUp(dataset, knownGeneration, catalog -> locateRow(catalog, dataset, id));
         Scatter<RowRequest, StoredRow> scatter = new Scatter<>(
                 node.scheduler(),
                 WorkerLatencies.BASE_HEDGE,
@@ -46,7 +50,8 @@ final class RowFetcher {
                 .findFirst()
                 .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "dataset '" + name + "' has no row " + id));
         return new RowLocation(
-                new RowRequest(chunk, id), catalog.requireBlob(chunk.blobName()).replicas());
+                new RowRequest(chunk, id, catalog.getGeneration(name)),
+                catalog.requireBlob(chunk.blobName()).replicas());
     }
 
     private static StoredRow readRow(BlobStore store, RowRequest request) {
@@ -57,11 +62,12 @@ final class RowFetcher {
                     request.id(),
                     ChunkFile.open(source, chunk.blobName())
                             .readRows(row, 1, request.id())
-                            .getValues());
+                            .getValues(),
+                    request.generation());
         });
     }
 
-    private record RowRequest(Chunk chunk, long id) {}
+    private record RowRequest(Chunk chunk, long id, long generation) {}
 
     private record RowLocation(RowRequest request, List<String> replicas) {}
 }

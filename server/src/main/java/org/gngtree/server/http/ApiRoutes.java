@@ -119,11 +119,12 @@ final class ApiRoutes {
                                         request.getString("name"), request.getOptionalLong("version")))
                         .withoutChanges(),
                 Route.createJson(
-                                "GET /v1/datasets/{name}/tree?version&path",
+                                "GET /v1/datasets/{name}/tree?version&path&known_generation",
                                 request -> api.getTreeNode(
                                         request.getString("name"),
                                         request.getOptionalLong("version"),
-                                        request.getOptionalString("path")))
+                                        request.getOptionalString("path"),
+                                        request.getOptionalLong("known_generation")))
                         .withQueryRole());
     }
 
@@ -174,8 +175,11 @@ final class ApiRoutes {
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(
-                                "GET /v1/datasets/{name}/rows/{id}",
-                                request -> api.getRow(request.getString("name"), request.getLong("id")))
+                                "GET /v1/datasets/{name}/rows/{id}?known_generation",
+                                request -> api.getRow(
+                                        request.getString("name"),
+                                        request.getLong("id"),
+                                        request.getOptionalLong("known_generation")))
                         .withQueryRole()
                         .withLoadClass(Route.LoadClass.QUERY),
                 Route.createJson(

@@ -70,15 +70,16 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/query | {"type":"knn","vector":[1],"min_version":2} | 200 | runQuery["d",{"type":"knn","vector":[1.0],"min_version":2}]
                     POST /v1/datasets/d/query-batch | {"queries":[{"k":1}],"version":2} | 200 | runQueryBatch["d",{"queries":[{"k":1}],"version":2}]
                     POST /v1/datasets/d/scan-batch | {"queries":[{"k":1}],"version":2} | 200 | runScanBatch["d",{"queries":[{"k":1}],"version":2}]
-                    GET /v1/datasets/d/rows/7 | '' | 200 | getRow["d",7]
+                    GET /v1/datasets/d/rows/7 | '' | 200 | getRow["d",7,null]
+                    GET /v1/datasets/d/rows/7?known_generation=4 | '' | 200 | getRow["d",7,4]
                     POST /v1/datasets/d/scan | {"type":"box"} | 200 | runScan["d",{"type":"box"}]
                     POST /v1/datasets/d/verify | '' | 200 | verifyVersion["d",null]
                     POST /v1/datasets/d/verify?version=2 | '' | 200 | verifyVersion["d",2]
                     GET /v1/node | '' | 200 | getNodeStatus
                     GET /v1/cluster | '' | 200 | getClusterStatus
                     PUT /v1/nodes/w/draining?enabled=true | '' | 204 | setDraining["w",true,"key"]
-                    GET /v1/datasets/d/tree | '' | 200 | getTreeNode["d",null,null]
-                    GET /v1/datasets/d/tree?path=1.2&version=3 | '' | 200 | getTreeNode["d",3,"1.2"]
+                    GET /v1/datasets/d/tree | '' | 200 | getTreeNode["d",null,null,null]
+                    GET /v1/datasets/d/tree?path=1.2&version=3&known_generation=4 | '' | 200 | getTreeNode["d",3,"1.2",4]
                     GET /v1/cluster/query-statistics/ | '' | 200 | getQueryStatistics
                     GET /v1/datasets/a+b;c | '' | 200 | getDataset["a+b;c"]
                     DELETE /v1/nodes/w | '' | 204 | removeNode["w","key"]

@@ -104,7 +104,7 @@ class MonitoringTest {
         fixture.results.put(
                 "listDatasets",
                 List.of(new DatasetStatus(
-                        "d", 2, 90, 2, List.of(), false, List.of(new DatasetStatus.Version(6, 1, 80, "")))));
+                        "d", 2, 90, 2, List.of(), false, List.of(new DatasetStatus.Version(6, 1, 80, "")), 1)));
         fixture.results.put(
                 "listSchedules",
                 List.of(new ScheduleStatus(

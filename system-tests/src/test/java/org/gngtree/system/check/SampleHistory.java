@@ -100,7 +100,7 @@ final class SampleHistory {
         addQueries();
         for (int id = 0; id < 750; id += 25) {
             float[] row = INITIAL_ROWS.getSlice(id, 1).generateValues(DIMENSION);
-            addCall("row-reader", requests.getRow(id), 1, new StoredRow(id, row));
+            addCall("row-reader", requests.getRow(id), 1, new StoredRow(id, row, 1));
             QueryRequest page = QueryRequest.createRadius(row, 3).withPage((long) id, 5);
             List<Answer> answers = List.of(
                     createAnswer(Query.Radius.fromRadius(row, 3, id, 5), versions.getLast()),
@@ -266,7 +266,7 @@ final class SampleHistory {
                 .mapToObj(id -> id < 500 ? "" : INITIAL_ROWS.withLabels().getLabel(id))
                 .toList();
         return new Answer(
-                version.version(), hits.ids(), hits.squaredDistances(), header.extended() ? labels : null, 0, null);
+                version.version(), hits.ids(), hits.squaredDistances(), header.extended() ? labels : null, 0, null, 1L);
     }
 
     private BuildStatus createStatus(long id, double progress) {
@@ -302,7 +302,7 @@ final class SampleHistory {
 
     private DatasetStatus getDataset() {
         List<DatasetStatus.Version> retained = versions.subList(Math.max(0, versions.size() - 2), versions.size());
-        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained);
+        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained, 1);
     }
 
     private void addCall(String client, Request request, int attemptCount, Object reply) {

@@ -1,0 +1,102 @@
+package org.gngtree.client;
+
+import java.util.List;
+import java.util.function.Function;
+import org.gngtree.api.Answer;
+import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.StoredRow;
+import org.gngtree.api.TreeNodeStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the calls that send a dataset's known generation, or whose replies update it. Thread-safe. */
+final class DatasetCaller {
+    private static final String GENERATION_PARAMETER = "known_generation";
+
+    private final FailoverCaller caller;
+    private final KnownGenerations generations;
+
+    private record DatasetList(List<DatasetStatus> datasets) {}
+
+    private record AnswerList(List<Answer> answers) {}
+
+    DatasetCaller(FailoverCaller caller, KnownGenerations generations) {
+        this.caller = caller;
+        this.generations = generations;
+    }
+
+    DatasetCaller withCaller(FailoverCaller newCaller) {
+        return new DatasetCaller(newCaller, generations);
+    }
+
+    List<DatasetStatus> fetchStatuses(ApiCall call) {
+        KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
+        List<DatasetStatus> statuses =
+                Responses.parseBody(caller.executeCall(call), DatasetList.class).datasets();
+        statuses.forEach(status -> snapshot.recordReply(status.name(), status.generation()));
+        return statuses;
+    }
+
+    DatasetStatus fetchStatus(ApiCall call) {
+        KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
+        DatasetStatus status = Responses.parseBody(caller.executeCall(call), DatasetStatus.class);
+        snapshot.recordReply(status.name(), status.generation());
+        return status;
+    }
+
+    void deleteDataset(String dataset, ApiCall call) {
+        caller.executeCall(call);
+        generations.recordDeletion(dataset);
+    }
+
+    Answer fetchAnswer(String dataset, ApiCall call, QueryRequest request) {
+        return readDataset(
+                dataset,
+                request.knownGeneration(),
+                known -> call.withJson(request.withKnownGeneration(known)),
+                Answer.class,
+                Answer::generation);
+    }
+
+    List<Answer> fetchAnswers(String dataset, ApiCall call, QueryBatchRequest request) {
+        return readDataset(
+                        dataset,
+                        request.knownGeneration(),
+                        known -> call.withJson(request.withKnownGeneration(known)),
+                        AnswerList.class,
+                        reply -> reply.answers().get(0).generation())
+                .answers();
+    }
+
+    StoredRow fetchRow(String dataset, ApiCall call, @Nullable Long knownGeneration) {
+        return readDataset(
+                dataset,
+                knownGeneration,
+                known -> call.withParameter(GENERATION_PARAMETER, known),
+                StoredRow.class,
+                StoredRow::generation);
+    }
+
+    TreeNodeStatus fetchTreeNode(String dataset, ApiCall call, @Nullable Long knownGeneration) {
+        return readDataset(
+                dataset,
+                knownGeneration,
+                known -> call.withParameter(GENERATION_PARAMETER, known),
+                TreeNodeStatus.class,
+                reply -> null);
+    }
+
+    private <T> T readDataset(
+            String dataset,
+            @Nullable Long knownGeneration,
+            Function<@Nullable Long, ApiCall> callFactory,
+            Class<T> replyType,
+            Function<T, @Nullable Long> generationFunction) {
+        KnownGenerations.Snapshot snapshot = generations.takeSnapshot();
+        ApiCall call = callFactory.apply(snapshot.resolveGeneration(dataset, knownGeneration));
+        T reply = Responses.parseBody(caller.executeCall(call), replyType);
+        snapshot.recordReply(dataset, generationFunction.apply(reply));
+        return reply;
+    }
+}

@@ -1,0 +1,76 @@
+package org.gngtree.cluster.query;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Supplies the catalog for queries, row reads and tree nodes, which need no coordinator. It uses the local replica unless
+ * there is evidence that the replica is out of date. Thread-safe. See journal/stale-reads.md.
+ *
+ * <ul>
+ *   <li>If the client has seen a later generation of the dataset, the read uses the leader's catalog or fails.
+ *   <li>If this process was paused, reads wait for one update, for at most {@link #UPDATE_TIMEOUT}.
+ * </ul>
+ */
+public final class CatalogReader {
+    /** Shorter than the pause after which the leader counts a node as down, and acknowledges changes without it. */
+    private static final Duration MIN_PAUSE = Duration.ofSeconds(3);
+
+    private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final NodeContext node;
+    private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
+
+    /** Written after {@link #update}, and read before it. */
+    private volatile long lastCheckNanoTime;
+
+    public CatalogReader(NodeContext node) {
+        this.node = node;
+        lastCheckNanoTime = node.scheduler().getNanoTime();
+    }
+
+    /** Starts an update if the process has been paused since the previous call. The node calls this every second. */
+    public synchronized void checkForPause() {
+        if (wasPaused() && node.catalogClient().isSynchronized()) {
+            CompletableFuture<Catalog> latest = node.tasks().forkTask(node.catalogClient()::readLatest);
+            update = node.tasks().forkTask(() -> node.tasks().awaitDone(latest, UPDATE_TIMEOUT));
+        }
+        lastCheckNanoTime = node.scheduler().getNanoTime();
+    }
+
+    /** Applies {@code lookup} to the replica, or to the latest catalog if the replica is out of date or the lookup fails. */
+    public <T> T lookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
+        checkForPause();
+        update.join();
+        return hasGeneration(dataset, knownGeneration)
+                ? node.catalogClient().lookUp(lookup)
+                : lookup.apply(node.catalogClient().readLatest());
+    }
+
+    /** Returns what {@link #lookUp} would return if that does not block. */
+    <T> Optional<T> tryLookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
+        boolean isUsable = node.catalogClient().isSynchronized()
+                && !wasPaused()
+                && update.isDone()
+                && hasGeneration(dataset, knownGeneration);
+        try {
+            return isUsable ? Optional.of(lookup.apply(node.getCatalog())) : Optional.empty();
+        } catch (ApiException error) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean wasPaused() {
+        return node.tasks().hasElapsed(lastCheckNanoTime, MIN_PAUSE);
+    }
+
+    private boolean hasGeneration(String dataset, @Nullable Long generation) {
+        return generation == null || generation <= node.getCatalog().getGeneration(dataset);
+    }
+}
