@@ -58,6 +58,20 @@ def test_search_refuses_invalid_arguments(dataset, queries, k, error_type, messa
 def test_radius_search_refuses_invalid_radius(dataset, radius):
     with pytest.raises(ValueError, match="radius must be"):
         dataset.search_radius([0], radius)
+    with pytest.raises(ValueError, match="squared_radius must be"):
+        dataset.search_radius([0], squared_radius=radius)
+
+
+@pytest.mark.parametrize("bounds", [{}, {"radius": 1, "squared_radius": 1}])
+def test_radius_search_takes_exactly_one_bound(dataset, bounds):
+    with pytest.raises(TypeError, match="exactly one of radius and squared_radius"):
+        dataset.search_radius([0], **bounds)
+
+
+@pytest.mark.parametrize("page_size", [0, 1_000_001])
+def test_paging_refuses_invalid_page_size(dataset, page_size):
+    with pytest.raises(ValueError, match="page_size must be between 1 and 1000000"):
+        next(dataset.iterate_box_pages([0], [1], page_size=page_size))
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """Authentication, failover and retries against a real cluster."""
 
+import json
 import os
 import signal
 import socket
@@ -10,6 +11,7 @@ import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -17,6 +19,7 @@ import urllib3
 from numpy.testing import assert_array_equal
 
 import gngtree
+from gngtree._request import Request
 
 
 @contextmanager
@@ -217,6 +220,50 @@ def test_retried_deletion_spares_a_dataset_created_in_between(cluster, new_datas
         cluster.create_client(endpoint).get_dataset(new_dataset.name).delete()
 
     assert new_dataset.get_status().row_count == 2
+
+
+def test_search_restarts_when_its_version_is_retired_between_batches(cluster, client, new_dataset):
+    new_dataset.import_rows([[5]])
+    client.wait_for_build(new_dataset.submit_build().id)
+    client._caller.execute_request(Request("PUT", f"/datasets/{new_dataset.name}/retention?version_count=1"))
+
+    def switch_version_once(_method, path):
+        if path.endswith("/query-batch") and new_dataset.get_status().row_count == 1:
+            new_dataset.import_rows([[0]])
+            client.wait_for_build(new_dataset.submit_build().id)
+
+    with run_proxy(cluster, switch_version_once) as endpoint:
+        handle = cluster.create_client(endpoint).get_dataset(new_dataset.name)
+        result = handle.search(np.zeros((300, 1)), 1)
+        with pytest.raises(gngtree.NotFoundError, match="no version 1"):
+            handle.search([0], 1, version=1)
+
+    assert (result.version, result.ids.tolist()) == (2, [[1]] * 300)
+
+
+def test_reads_name_the_newest_generation_that_the_client_has_seen(cluster, new_dataset, monkeypatch):
+    old_generation = new_dataset.import_rows([[1]]).generation
+    client = cluster.create_client()
+    handle = client.get_dataset(new_dataset.name)
+    spy = Mock(wraps=client._caller.execute_request)
+    monkeypatch.setattr(client._caller, "execute_request", spy)
+
+    handle.delete()
+    generation = new_dataset.import_rows([[2]]).generation
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert generation > old_generation
+    assert handle.search([0], 1).distances == [4]
+    assert json.loads(spy.call_args.args[0].body)["known_generation"] == 2**63 - 1
+    assert client.get_dataset(handle.name).get_row(0) == [2]
+    assert spy.call_args.args[0].path.endswith(f"/rows/0?known_generation={generation}")
+
+    for observe_dataset in (handle.get_status, client.list_datasets, lambda: handle.import_rows([[4]])):
+        new_dataset.delete()
+        generation = new_dataset.import_rows([[3]]).generation
+        observe_dataset()
+        assert handle.get_row(0) == [3]
+        assert spy.call_args.args[0].path.endswith(f"?known_generation={generation}")
 
 
 def test_waiting_ends_at_the_timeout_or_on_cancellation(cluster, client, new_dataset):

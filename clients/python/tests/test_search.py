@@ -76,6 +76,21 @@ def test_radius_search_equals_the_scan(dataset, rows, labels):
     assert_array_equal(hits.labels, labels[hits.ids])
 
 
+def test_squared_radius_includes_the_row_at_a_returned_distance(dataset, rows):
+    query = np.array([0.13, -0.21, 0.34, 0.05])
+    distances, ids = scan_rows(rows, query)
+
+    for bound in dataset.search(query, 30).distances:
+        assert_array_equal(dataset.search_radius(query, squared_radius=bound).ids, ids[distances <= bound])
+
+
+def test_row_equals_the_imported_one(dataset, rows):
+    row = dataset.get_row(np.int64(7))
+
+    assert row.dtype == np.float32
+    assert_array_equal(row, rows[7].astype(np.float32))
+
+
 def test_box_search_equals_the_scan(dataset, rows):
     lower, upper = np.float32([-0.3] * 4), np.float32([0.4] * 4)
 

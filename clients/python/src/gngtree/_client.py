@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from ._dataset import Dataset
 from ._errors import BuildError
 from ._failover import FailoverCaller
+from ._generations import KnownGenerations
 from ._http import HttpSender
 from ._records import Build, DatasetStatus, parse_build, parse_dataset_status
 from ._request import Request
@@ -55,6 +56,7 @@ class Client:
         )
         endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._caller = FailoverCaller(endpoint_list, self._sender, failover_timeout, retry_timeout)
+        self._generations = KnownGenerations()
 
     def __enter__(self) -> "Client":
         return self
@@ -68,10 +70,13 @@ class Client:
 
     def get_dataset(self, name: str) -> Dataset:
         """Returns a handle without sending a request. The first import creates the dataset."""
-        return Dataset(self._caller, name)
+        return Dataset(self._caller, self._generations, name)
 
     def list_datasets(self) -> list[DatasetStatus]:
+        snapshot = self._generations.get_snapshot()
         reply = self._caller.execute_request(Request("GET", "/datasets"))
+        for dataset in reply["datasets"]:
+            self._generations.record_reply(dataset["name"], dataset["generation"], snapshot)
         return [parse_dataset_status(dataset) for dataset in reply["datasets"]]
 
     def get_build(self, build_id: int) -> Build:

@@ -6,12 +6,14 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import check_array, encode_vector, round_to_float32
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
+from ._generations import KnownGenerations
 from ._import import LabelSequence, import_rows
+from ._limits import MAX_K
 from ._records import (
     Build,
     DatasetStatus,
@@ -22,19 +24,10 @@ from ._records import (
     parse_imported_file,
 )
 from ._request import Request, create_idempotency_header, encode_json
-from ._results import Hits, Neighbors, merge_pages, parse_hits, stack_neighbors
-
-# The server's limits.
-_MAX_K = 10_000
-_MAX_BATCH_QUERY_COUNT = 256
-_MAX_BODY_BYTES = 1 << 20
-
-# Upper bounds of the JSON text, with the separators.
-_MAX_COORDINATE_BYTES = 25
-_MAX_QUERY_OVERHEAD_BYTES = 128
+from ._results import Hits, Neighbors, merge_pages, stack_neighbors
+from ._search import collect_hits, iterate_neighbors, iterate_pages
 
 # Bounds the size of a reply, which both sides hold in memory.
-_MAX_BATCH_HIT_COUNT = 250_000
 _DEFAULT_PAGE_SIZE = 250_000
 
 
@@ -46,7 +39,7 @@ class Dataset:
     Coordinates are rounded to float32, and distances are squared Euclidean distances in float64.
     """
 
-    def __init__(self, caller: FailoverCaller, name: str) -> None:
+    def __init__(self, caller: FailoverCaller, generations: KnownGenerations, name: str) -> None:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}", name):
             raise ValueError(
                 "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', "
@@ -54,18 +47,20 @@ class Dataset:
             )
         self.name = name
         self._caller = caller
+        self._generations = generations
         self._path = f"/datasets/{name}"
 
     def __repr__(self) -> str:
         return f"Dataset({self.name!r})"
 
     def get_status(self) -> DatasetStatus:
-        return parse_dataset_status(self._caller.execute_request(Request("GET", self._path)))
+        return self._fetch_status(Request("GET", self._path))
 
     def delete(self) -> None:
         """Deletes the rows and all versions. A missing dataset is no error."""
         with suppress(NotFoundError):
             self._caller.execute_request(Request("DELETE", self._path, headers=create_idempotency_header(None)))
+        self._generations.record_deletion(self.name)
 
     def import_rows(
         self, rows: ArrayLike, labels: LabelSequence | None = None, *, file_name: str | None = None
@@ -77,7 +72,10 @@ class Dataset:
             labels: One string per row, which searches return beside the ids.
             file_name: The name under which `list_files` shows these rows.
         """
-        return import_rows(self._caller, self._path, check_array("rows", rows, 2), labels, file_name)
+        snapshot = self._generations.get_snapshot()
+        status = import_rows(self._caller, self._path, check_array("rows", rows, 2), labels, file_name)
+        self._generations.record_reply(self.name, status.generation, snapshot)
+        return status
 
     def list_files(self) -> list[ImportedFile]:
         """Returns the imported files in the order of their row ids."""
@@ -87,7 +85,7 @@ class Dataset:
     def remove_file(self, file_id: int) -> DatasetStatus:
         """Omits the rows of an imported file from later builds. The ids of other rows do not change."""
         request = Request("DELETE", f"{self._path}/files/{file_id:d}", headers=create_idempotency_header(None))
-        return parse_dataset_status(self._caller.execute_request(request))
+        return self._fetch_status(request)
 
     def submit_build(
         self,
@@ -113,47 +111,56 @@ class Dataset:
         Queries of shape (count, dimension) give arrays of shape (count, k), and one of shape (dimension,) gives (k,).
         """
         k = operator.index(k)
-        if not 1 <= k <= _MAX_K:
-            raise ValueError(f"k must be between 1 and {_MAX_K}, got {k}")
+        if not 1 <= k <= MAX_K:
+            raise ValueError(f"k must be between 1 and {MAX_K}, got {k}")
         vectors = round_to_float32("queries", check_array("queries", queries, 1, 2))
         matrix = np.atleast_2d(vectors)
-        query_bytes = matrix.shape[1] * _MAX_COORDINATE_BYTES + _MAX_QUERY_OVERHEAD_BYTES
-        batch_size = max(1, min(_MAX_BATCH_QUERY_COUNT, _MAX_BODY_BYTES // query_bytes, _MAX_BATCH_HIT_COUNT // k))
         version_fields: JsonObject = {"version": version, "min_version": min_version}
-        answers: list[Hits] = []
-        for start in range(0, len(matrix), batch_size):
-            batch = [{"type": "knn", "vector": row, "k": k} for row in matrix[start : start + batch_size].tolist()]
-            reply = self._post_json("/query-batch", {"queries": batch} | version_fields)
-            answers.extend(parse_hits(answer) for answer in reply["answers"])
-            version_fields = {"version": answers[0].version}
+        answers = collect_hits(lambda: iterate_neighbors(self._send_query, matrix, k, version_fields))
         return stack_neighbors(answers, (*vectors.shape[:-1], k))
 
     def search_radius(
-        self, vector: ArrayLike, radius: float, *, version: int | None = None, min_version: int | None = None
+        self,
+        vector: ArrayLike,
+        radius: float | None = None,
+        *,
+        squared_radius: float | None = None,
+        version: int | None = None,
+        min_version: int | None = None,
     ) -> Hits:
-        """Returns all rows whose squared distance from `vector` is at most `radius * radius`."""
-        return merge_pages(list(self.iterate_radius_pages(vector, radius, version=version, min_version=min_version)))
+        """Returns all rows whose squared distance from `vector` is at most `radius * radius`, or `squared_radius`.
+
+        Pass a distance from another search as `squared_radius`. Its square root is rounded, and may exclude that row.
+        """
+        return merge_pages(
+            collect_hits(
+                lambda: self.iterate_radius_pages(
+                    vector, radius, squared_radius=squared_radius, version=version, min_version=min_version
+                )
+            )
+        )
 
     def search_box(
         self, lower: ArrayLike, upper: ArrayLike, *, version: int | None = None, min_version: int | None = None
     ) -> Hits:
         """Returns all rows within the bounds, inclusive."""
-        return merge_pages(list(self.iterate_box_pages(lower, upper, version=version, min_version=min_version)))
+        return merge_pages(
+            collect_hits(lambda: self.iterate_box_pages(lower, upper, version=version, min_version=min_version))
+        )
 
     def iterate_radius_pages(
         self,
         vector: ArrayLike,
-        radius: float,
+        radius: float | None = None,
         *,
+        squared_radius: float | None = None,
         page_size: int = _DEFAULT_PAGE_SIZE,
         version: int | None = None,
         min_version: int | None = None,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_radius` in pages of ascending id ranges. Only the first page can be empty."""
-        if not 0 <= radius < np.inf:
-            raise ValueError(f"radius must be finite and not negative, got {radius}")
-        query = {"type": "radius", "vector": encode_vector("vector", vector), "radius": float(radius)}
-        return self._iterate_pages(query, page_size, {"version": version, "min_version": min_version})
+        query = {"type": "radius", "vector": encode_vector("vector", vector)} | _encode_radius(radius, squared_radius)
+        return iterate_pages(self._send_query, query, page_size, {"version": version, "min_version": min_version})
 
     def iterate_box_pages(
         self,
@@ -166,16 +173,34 @@ class Dataset:
     ) -> Iterator[Hits]:
         """Yields the hits of `search_box` in pages of ascending id ranges. Only the first page can be empty."""
         query = {"type": "box", "lower": encode_vector("lower", lower), "upper": encode_vector("upper", upper)}
-        return self._iterate_pages(query, page_size, {"version": version, "min_version": min_version})
+        return iterate_pages(self._send_query, query, page_size, {"version": version, "min_version": min_version})
 
-    def _iterate_pages(self, query: JsonObject, page_size: int, version_fields: JsonObject) -> Iterator[Hits]:
-        query = query | {"limit": page_size}
-        page = parse_hits(self._post_json("/query", query | version_fields))
-        yield page
-        while len(page) == page_size:
-            page = parse_hits(self._post_json("/query", query | {"version": page.version, "after_id": page.ids.max()}))
-            if len(page) > 0:
-                yield page
+    def get_row(self, row_id: int) -> NDArray[np.float32]:
+        """Returns the stored vector of a row. The row need not be indexed yet."""
+        snapshot = self._generations.get_snapshot()
+        query_string = f"?known_generation={snapshot[self.name]}" if self.name in snapshot else ""
+        reply = self._caller.execute_request(Request("GET", f"{self._path}/rows/{row_id:d}{query_string}"))
+        self._generations.record_reply(self.name, reply["generation"], snapshot)
+        return np.array(reply["vector"], dtype=np.float32)
 
-    def _post_json(self, suffix: str, fields: JsonObject) -> JsonObject:
-        return self._caller.execute_request(Request("POST", self._path + suffix, encode_json(fields)))
+    def _send_query(self, suffix: str, fields: JsonObject) -> JsonObject:
+        snapshot = self._generations.get_snapshot()
+        body = encode_json(fields | {"known_generation": snapshot.get(self.name)})
+        reply = self._caller.execute_request(Request("POST", self._path + suffix, body))
+        self._generations.record_reply(self.name, reply.get("answers", [reply])[0]["generation"], snapshot)
+        return reply
+
+    def _fetch_status(self, request: Request) -> DatasetStatus:
+        snapshot = self._generations.get_snapshot()
+        reply = self._caller.execute_request(request)
+        self._generations.record_reply(self.name, reply["generation"], snapshot)
+        return parse_dataset_status(reply)
+
+
+def _encode_radius(radius: float | None, squared_radius: float | None) -> JsonObject:
+    name, value = ("radius", radius) if squared_radius is None else ("squared_radius", squared_radius)
+    if value is None or (radius is not None and squared_radius is not None):
+        raise TypeError("pass exactly one of radius and squared_radius")
+    if not 0 <= value < np.inf:
+        raise ValueError(f"{name} must be finite and not negative, got {value}")
+    return {name: float(value)}

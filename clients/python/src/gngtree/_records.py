@@ -18,13 +18,17 @@ class Version:
 
 @dataclass(frozen=True)
 class DatasetStatus:
-    """A dataset. `row_count` includes rows that are not indexed yet, and the last of `versions` answers by default."""
+    """A dataset. `row_count` includes rows that are not indexed yet, and the last of `versions` answers by default.
+
+    `generation` is greater than that of any deleted dataset that had the same name and any rows.
+    """
 
     name: str
     dimension: int
     row_count: int
     retained_version_count: int
     versions: tuple[Version, ...]
+    generation: int
 
 
 @dataclass(frozen=True)

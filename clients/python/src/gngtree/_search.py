@@ -1,0 +1,75 @@
+"""The requests of a search: batches and pages that fit the server's limits, all answered by one version."""
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _limits
+from ._errors import ApiError, NotFoundError
+from ._records import JsonObject
+from ._results import Hits, parse_hits
+
+# Sends the fields to a path below that of the dataset, and returns the reply.
+QuerySender = Callable[[str, JsonObject], JsonObject]
+
+# Upper bounds of the JSON text, with the separators.
+_MAX_COORDINATE_BYTES = 25
+_MAX_QUERY_OVERHEAD_BYTES = 128
+
+_MAX_RESTART_COUNT = 3
+
+
+def iterate_neighbors(
+    send_query: QuerySender, queries: NDArray[np.float32], k: int, version_fields: JsonObject
+) -> Iterator[Hits]:
+    """Yields the answer for each row of `queries`."""
+    query_bytes = queries.shape[1] * _MAX_COORDINATE_BYTES + _MAX_QUERY_OVERHEAD_BYTES
+    batch_size = min(
+        _limits.MAX_BATCH_QUERY_COUNT,
+        _limits.MAX_BATCH_NEIGHBOR_COUNT // k,
+        max(1, _limits.MAX_JSON_BODY_BYTES // query_bytes),
+    )
+    for start in range(0, len(queries), batch_size):
+        batch = [{"type": "knn", "vector": row, "k": k} for row in queries[start : start + batch_size].tolist()]
+        answers = send_query("/query-batch", {"queries": batch} | version_fields)["answers"]
+        version_fields = {"version": answers[0]["version"]}
+        yield from map(parse_hits, answers)
+
+
+def iterate_pages(
+    send_query: QuerySender, query: JsonObject, page_size: int, version_fields: JsonObject
+) -> Iterator[Hits]:
+    """Yields the pages of a range query. Halves `page_size` whenever the labels of a page exceed one answer."""
+    if not 1 <= page_size <= _limits.MAX_PAGE_SIZE:
+        raise ValueError(f"page_size must be between 1 and {_limits.MAX_PAGE_SIZE}, got {page_size}")
+    page_fields = version_fields
+    while True:
+        try:
+            page = parse_hits(send_query("/query", query | page_fields | {"limit": page_size}))
+        except ApiError as error:
+            if error.code != "too_many_hits" or page_size == 1:
+                raise
+            page_size //= 2
+            continue
+        if len(page) > 0 or "after_id" not in page_fields:
+            yield page
+        if len(page) < page_size:
+            return
+        page_fields = {"version": page.version, "after_id": page.ids.max()}
+
+
+def collect_hits(start_search: Callable[[], Iterator[Hits]]) -> list[Hits]:
+    """Returns all that a search yields, and restarts it if its version is retired between two of its requests."""
+    restart_count = 0
+    while True:
+        collected: list[Hits] = []
+        try:
+            for hits in start_search():
+                collected.append(hits)
+        except NotFoundError:
+            if not collected or restart_count == _MAX_RESTART_COUNT:
+                raise
+            restart_count += 1
+        else:
+            return collected
