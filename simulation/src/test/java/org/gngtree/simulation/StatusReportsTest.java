@@ -72,8 +72,15 @@ class StatusReportsTest {
     void profileHasNoUsageFromBeforeARestart() {
         scripted.runScenario(() -> {
             long buildId = startSlowBuild();
+            // On a slow disk the new process could still be starting when the build commits.
+            SimulatedNode worker = scripted.cluster.getNode("worker-1");
+            worker.getMachine().setDiskSlowdown(1);
             restartWorker("worker-1");
             scripted.client.sleep(Duration.ofSeconds(3));
+            assertThat(scripted.client
+                            .callNode(worker, ClusterApi::getNodeStatus)
+                            .ready())
+                    .isTrue();
             finishBuild(buildId);
             BuildProfile profile = getProfile(buildId);
             assertThat(profile.nodes())

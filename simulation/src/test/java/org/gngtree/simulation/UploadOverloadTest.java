@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -36,6 +37,10 @@ class UploadOverloadTest {
         while (session.get().chunkEndpoints().size() < WORKER_COUNT) {
             client.sleep(Duration.ofSeconds(1));
         }
+        // Each worker selects the storing worker from its own catalog replica, which a status request updates.
+        IntStream.range(0, WORKER_COUNT)
+                .forEach(index ->
+                        client.callNode(scenario.cluster.getNode("worker-" + index), ClusterApi::listDatasets));
         long importId = session.get().id();
         IntStream.range(0, WORKER_COUNT)
                 .mapToObj(machine ->
