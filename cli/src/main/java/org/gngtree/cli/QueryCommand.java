@@ -1,7 +1,6 @@
 package org.gngtree.cli;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.gngtree.api.Answer;
@@ -62,7 +61,7 @@ abstract sealed class QueryCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--concurrency must be at least 1, got " + concurrency);
         }
         try (GngTreeClient client = connection.createClient()) {
-            queryFile.readQueries(List::of).stream()
+            queryFile.readQueries(() -> client.getDataset(dataset).columnNames()).stream()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
                             line -> line.applyAction(request -> sendQuery(client, applyVersionOptions(request)))))

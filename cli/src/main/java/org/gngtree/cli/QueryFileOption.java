@@ -69,7 +69,7 @@ final class QueryFileOption {
                     "With --k: scale each query to length 1. Its squared distance to a normalized row is then 2 - 2 cos.")
     boolean normalizes;
 
-    /** {@code columnOrder} supplies the names of the searched axes, and is called only for a file with named columns. */
+    /** {@code columnOrder} supplies the names of the searched axes, and is called only for named columns that no option lists. */
     List<QueryFile.Line> readQueries(Supplier<List<String>> columnOrder) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
@@ -89,10 +89,10 @@ final class QueryFileOption {
                     /* allowsIntegerColumns= */ true,
                     List.of());
             List<InputFile> inputs = List.of(LocalFile.describeFile(file));
-            boolean hasNamedColumns =
-                    !VectorFiles.open(inputs, options).getColumnNames().isEmpty();
+            boolean matchesByName = columns.isEmpty()
+                    && !VectorFiles.open(inputs, options).getColumnNames().isEmpty();
             return QueryFile.readKnnQueries(
-                    file, hasNamedColumns ? options.withColumnOrder(columnOrder.get()) : options, k);
+                    file, matchesByName ? options.withColumnOrder(columnOrder.get()) : options, k);
         }
         if (normalizes) {
             throw new IllegalArgumentException("--query-normalize requires --k and a vector file");
