@@ -20,6 +20,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
 | | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
+| | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
@@ -29,7 +30,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
-| | [schedule-clock](schedule-clock.md) | Schedules under clock jumps |
+| | [schedule-clock](schedule-clock.md) | Schedules under clock jumps, and the cron syntax |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
 | | [python-client](python-client.md) | The client's HTTP layer |
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |

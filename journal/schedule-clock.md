@@ -35,8 +35,28 @@ before, during and after the commit.
 
 ## Daylight saving time
 
-cron-utils is given local times in UTC and does calendar arithmetic only; `java.time` maps its results to instants.
+`CronExpression` does calendar arithmetic on local times only; `java.time` maps its results to instants.
 Shifting a skipped time by the length of the gap, as `ZonedDateTime` does, is not monotonic (02:30 would follow 03:00),
 so skipped times map to the instant of the change. The previous due time comes from bisection over the next one, so the
-two cannot disagree. `DueTimesTest` compares eleven day patterns with the calendar over three years. A wrong guess: the
-library's Unix definition does not accept `@daily`.
+two cannot disagree. `DueTimesTest` compares eleven day patterns with the calendar over three years.
+
+## The cron syntax
+
+The first version used cron-utils 9.2.1, on the wrong guess that its Unix definition is crontab's. The eleven patterns
+missed these differences from Vixie cron, whose rules were read in its `entry.c`:
+
+| Expression | cron-utils | Vixie cron |
+|---|---|---|
+| `0 2 */2 * 1`, `0 2 1 * */2` | Either day field | Both, because a field that starts with `*` counts as unrestricted |
+| `SUN-THU` | Refused as the range 7-4 | Sunday to Thursday |
+| `*/60` as minute, `*/24` as hour | Refused | The first value |
+| `@daily` and the other nicknames | Refused | Accepted |
+
+Rewriting expressions for the library would need a parser of the fields anyway, and a second schedule to intersect with.
+Five bit sets and a scan of the calendar are about as much code, so the dependency was removed. `CrontabSyntaxTest`
+compares 3,000 seeded expressions with a scan of every minute. With both day fields required, the longest gap grew from 8
+years to 40: 29 February on a Sunday, from 2088 to 2128.
+
+A descending range such as `22-2` stays refused, where Vixie cron silently selects nothing. `MON-SUN` and `5/20`, which the
+library accepted, keep their meaning. Its undocumented `|` and `||` do not: a stored schedule with them is listed with a
+`warning` and becomes overdue.
