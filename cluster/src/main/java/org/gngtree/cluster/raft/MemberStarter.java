@@ -40,28 +40,45 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     /** Polls until the result is sufficient; returns null if {@code stopSignal} comes first. */
     @Nullable
-    PollResult awaitSufficientPoll(CountDownLatch stopSignal) throws InterruptedException {
+    PollResult awaitSufficientPoll(CountDownLatch stopSignal) throws IOException, InterruptedException {
         long reportNanos = System.nanoTime();
         do {
-            PollResult poll = poller.pollMembers(0);
-            if (poll.isSufficient() && !poll.getMissingNames().isEmpty()) {
-                // A missing member may hold a vote or an acknowledgement that this disk has forgotten. Its term is at
-                // most one above the poll's, so two terms later it can complete neither an election nor a commit.
-                poll = poller.pollMembers(poll.getMaxTerm() + 2);
-            }
+            PollResult poll = fenceMissingVoters(poller.pollMembers(0));
             if (poll.isSufficient()) {
                 return poll;
             }
             if (System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos()) {
                 reportNanos = System.nanoTime();
                 LOGGER.warn(
-                        "{} cannot vote until more of the coordinators {} reply. Log positions: {}",
+                        "{} cannot vote: {}. Log positions: {}",
                         options.name(),
-                        poll.getMissingNames(),
+                        poll.findObstacle().orElseThrow(),
                         poll.describePositions());
             }
         } while (!stopSignal.await(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         return null;
+    }
+
+    /**
+     * Polls for a started member, which announces its addresses and detects reconnected peers. If the entry at the vote
+     * floor was lost before its commit, the floor is determined again, by the same procedure as at the start.
+     */
+    void repeatPoll(MessageGate gate) throws IOException {
+        PollResult poll = poller.pollMembers(0);
+        if (gate.isBelowVoteFloor(poll.getBestState().position())) {
+            poll = fenceMissingVoters(poll);
+            if (poll.isSufficient()) {
+                gate.lowerVoteFloor(poll.getBestState().position());
+            }
+        }
+    }
+
+    private PollResult fenceMissingVoters(PollResult poll) throws IOException {
+        if (!poll.isSufficient() || poll.getFenceTerm() == 0) {
+            return poll;
+        }
+        raiseTerm(poll.getFenceTerm());
+        return poller.pollMembers(poll.getFenceTerm());
     }
 
     synchronized RatisMember startMember(PollResult poll, ReplicatedLog.StateMachine stateMachine) throws IOException {
@@ -70,11 +87,8 @@ final class MemberStarter implements PeerPoller.LocalMember {
                 options.name(),
                 poll.getMaxTerm(),
                 poll.describePositions());
-        LogPosition position = storage.getState().position();
-        if (!position.equals(LogPosition.EMPTY)
-                && Epochs.getEpoch(position.term())
-                        < Epochs.getEpoch(poll.getBestState().position().term())) {
-            LOGGER.warn("{} discards its log, which a forced recovery has superseded", options.name());
+        if (poll.requiresEmptyLog(options.name())) {
+            LOGGER.warn("{} moves its superseded log to the backup directory", options.name());
             storage.discardLog();
         }
         storage.raiseTerm(poll.getMaxTerm());
@@ -116,6 +130,9 @@ final class MemberStarter implements PeerPoller.LocalMember {
             failureHandler.accept(
                     new IOException("a forced recovery has superseded the log of %s, as %s reports; restart it"
                             .formatted(options.name(), message.sender().name())));
+        } else if (message.state().appliedRanges().stream().anyMatch(started.getHistory()::conflictsWith)) {
+            failureHandler.accept(new IOException(AppliedHistory.describeConflict(
+                    options.name(), message.sender().name())));
         } else {
             started.observePeer(message, reconnected);
         }

@@ -7,9 +7,31 @@ import java.util.List;
  *
  * @param voters the latest configuration in the log; empty if the log is empty
  * @param previousVoters the old configuration during a membership change, otherwise empty
+ * @param appliedRanges the member's {@link AppliedHistory}
  */
-record MemberState(long term, LogPosition position, List<String> voters, List<String> previousVoters) {
+record MemberState(
+        long term,
+        LogPosition position,
+        List<String> voters,
+        List<String> previousVoters,
+        Integrity integrity,
+        List<AppliedRange> appliedRanges) {
     MemberState withTerm(long newTerm) {
-        return new MemberState(newTerm, position, voters, previousVoters);
+        return new MemberState(newTerm, position, voters, previousVoters, integrity, appliedRanges);
+    }
+
+    boolean conflictsWith(MemberState other) {
+        return appliedRanges.stream()
+                .anyMatch(range -> other.appliedRanges.stream().anyMatch(range::conflictsWith));
+    }
+
+    /** What a member knows about the completeness of its own log. */
+    enum Integrity {
+        /** A repair dropped entries, and the member has not caught up since. */
+        DAMAGED,
+        /** The disk may be an old copy. */
+        UNVERIFIED,
+        /** The member has caught up, or has a {@link RecoveryPermit}. */
+        VERIFIED
     }
 }

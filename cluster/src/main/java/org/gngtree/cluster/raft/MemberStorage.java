@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.util.FileUtils;
+import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.DurableFiles;
 import org.slf4j.Logger;
@@ -46,7 +47,7 @@ final class MemberStorage {
         StorageScan scan = StorageScan.scanFiles(layout);
         List<String> voters = listNames(scan.getConfiguration().getPeersList());
         if (scan.damaged()) {
-            if (!allowLoss && (voters.isEmpty() ? options.getMemberNames() : voters).size() == 1) {
+            if (!allowLoss && voters.size() <= 1 && options.members().size() == 1) {
                 throw new CorruptDataException(
                         "the Raft log in %s is damaged after position (%s) and the group has no other member; restore the directory, or force a recovery to drop the damaged entries"
                                 .formatted(options.directory(), scan.getPosition()));
@@ -56,7 +57,9 @@ final class MemberStorage {
                     options.directory(),
                     scan.getPosition());
             copyToBackup(layout);
+            DurableFiles.writeFile(layout.getDamageMarkerFile(), new byte[0]);
         }
+        Integrity integrity = RecoveryPermit.consumePermit(layout) ? Integrity.VERIFIED : Integrity.UNVERIFIED;
         long term = readTerm(layout, scan.getPosition().term());
         MemberStorage storage = new MemberStorage(
                 options,
@@ -65,7 +68,9 @@ final class MemberStorage {
                         term,
                         scan.getPosition(),
                         voters,
-                        listNames(scan.getConfiguration().getOldPeersList())));
+                        listNames(scan.getConfiguration().getOldPeersList()),
+                        Files.exists(layout.getDamageMarkerFile()) ? Integrity.DAMAGED : integrity,
+                        AppliedHistory.readRanges(layout.getAppliedHistoryFile(), Epochs.getEpoch(term))));
         storage.retainFiles(scan);
         return storage;
     }
@@ -81,11 +86,12 @@ final class MemberStorage {
         }
     }
 
-    /** Drops a log that a forced recovery has superseded. */
+    /** Moves the log to the backup directory. */
     void discardLog() throws IOException {
         copyToBackup(layout);
         retainFiles(new StorageScan(null, List.of(), false));
-        state = new MemberState(state.term(), LogPosition.EMPTY, List.of(), List.of());
+        state = new MemberState(
+                state.term(), LogPosition.EMPTY, List.of(), List.of(), state.integrity(), state.appliedRanges());
     }
 
     /** Starts a new epoch whose first entry makes this member the only voter. The storage must be opened again. */
@@ -101,6 +107,8 @@ final class MemberStorage {
                         .setConfigurationEntry(
                                 RaftConfigurationProto.newBuilder().addPeers(voter.getRaftPeerProto()))
                         .build());
+        Files.deleteIfExists(layout.getDamageMarkerFile());
+        RecoveryPermit.writePermit(layout);
     }
 
     /** Deletes everything but the scanned log, and regenerates the files that Ratis stores without a checksum. */
@@ -127,7 +135,6 @@ final class MemberStorage {
                 Files.delete(path);
             }
         }
-        // After a process crash, entries may exist only in the page cache, yet Ratis counts all of them as durable.
         DurableFiles.syncTree(layout.groupDirectory());
         DurableFiles.syncPath(options.directory());
         DurableFiles.syncPath(options.directory().resolve(".."));

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageGate {
     private final String name;
     private final long epoch;
+    private final AppliedHistory history;
     private final DirectorySynchronizer synchronizer;
     private final Consumer<Throwable> failureHandler;
     /** Serializes incoming messages, which may arrive on several streams. */
@@ -51,11 +52,13 @@ final class MessageGate {
             String name,
             long term,
             LogPosition voteFloor,
+            AppliedHistory history,
             DirectorySynchronizer synchronizer,
             Consumer<Throwable> failureHandler) {
         this.name = name;
         this.epoch = Epochs.getEpoch(term);
         this.voteFloor = voteFloor;
+        this.history = history;
         this.synchronizer = synchronizer;
         this.failureHandler = failureHandler;
     }
@@ -82,7 +85,11 @@ final class MessageGate {
         failureHandler.accept(cause);
     }
 
-    /** Takes the result of a later poll into account: the entry at the floor may have been lost before its commit. */
+    boolean isBelowVoteFloor(LogPosition position) {
+        return position.isBefore(voteFloor) && !isCaughtUp();
+    }
+
+    /** {@code position} must come from a poll on which the member could also start. */
     synchronized void lowerVoteFloor(LogPosition position) {
         if (position.isBefore(voteFloor)) {
             voteFloor = position;
@@ -162,6 +169,9 @@ final class MessageGate {
         messageLock.lock();
         try {
             RaftServer.Division division = checkMessage(request.getServerRequest(), request.getLeaderTerm());
+            for (RaftProtos.LogEntryProto entry : request.getEntriesList()) {
+                checkHistory(request.getServerRequest(), request.getLeaderTerm(), AppliedRange.fromEntry(entry));
+            }
             boolean retransmission = containsLastEntry(division, request);
             boolean overtakesWrite = retransmission && !lastWrite.isDone();
             boolean repeatsAcknowledgement = isHeartbeatAfterFlushedEntry(division, request);
@@ -202,6 +212,10 @@ final class MessageGate {
             RaftServer.Division division = checkMessage(request.getServerRequest(), request.getLeaderTerm());
             LogPosition snapshot = LogPosition.fromTermIndex(
                     TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+            checkHistory(
+                    request.getServerRequest(),
+                    request.getLeaderTerm(),
+                    AppliedRange.fromPosition(snapshot.term(), snapshot.index()));
             raiseTerm(request.getLeaderTerm());
             if (request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
                 LogReconciler.prepareInstallation(division, snapshot, !lastWrite.isDone());
@@ -253,6 +267,17 @@ final class MessageGate {
         return request.getEntriesCount() > 0
                 && division.getRaftLog()
                         .contains(TermIndex.valueOf(request.getEntriesList().getLast()));
+    }
+
+    /** Stops the member if a current leader's {@code range} contradicts an applied entry. Ratis refuses other leaders. */
+    private void checkHistory(RaftRpcRequestProto header, long leaderTerm, AppliedRange range) throws IOException {
+        if (history.conflictsWith(range)
+                && leaderTerm >= getDivision(leaderTerm).getInfo().getCurrentTerm()) {
+            IOException exception = new IOException(AppliedHistory.describeConflict(
+                    name, header.getRequestorId().toStringUtf8()));
+            reportFailure(exception);
+            throw exception;
+        }
     }
 
     /** Ratis ignores the destination, so it would answer for a member that used to have this address. */

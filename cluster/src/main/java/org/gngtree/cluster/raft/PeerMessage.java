@@ -19,7 +19,7 @@ record PeerMessage(
         boolean started,
         MemberState state,
         long minTerm) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     private static final CBORMapper MAPPER = new CBORMapper();
 
     static PeerMessage fromBytes(byte[] bytes, UUID expectedClusterId) {

@@ -5,17 +5,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.cluster.raft.MemberState.Integrity;
 
 /**
- * The states that one poll collected, the polling member's own included, and the rule that decides whether they are
- * enough for that member to start.
+ * The states that one poll collected, the polling member's own included, and the rejoin rules, which are pure
+ * functions of those states.
  *
  * @param configuredNames the members in the options; they form the group while every log is empty
  */
 record PollResult(Map<String, MemberState> states, List<String> configuredNames) {
+    private static final String FORCED_RECOVERY_STEP =
+            "stop all coordinators and run 'gngtree coordinator --force-recovery' on the one with the highest log position";
+
     /** Returns the state with the highest log. */
     MemberState getBestState() {
         return Collections.max(states.values(), Comparator.comparing(MemberState::position));
@@ -38,22 +43,104 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                 .toList();
     }
 
-    /** Returns whether the best log contains every committed entry, even if one disk is an old copy. */
+    /** Returns whether the best log contains every committed entry, even if one disk is stale. */
     boolean isSufficient() {
-        return hasEnoughReplies(getVoters()) && hasEnoughReplies(getBestState().previousVoters());
+        return findObstacle().isEmpty();
+    }
+
+    /** Returns why the poll is not sufficient, with the operator's recovery step. */
+    Optional<String> findObstacle() {
+        return findConflict()
+                .or(() -> checkVoters(getVoters()))
+                .or(() -> checkVoters(getBestState().previousVoters()));
     }
 
     /**
-     * A majority plus one of the voters intersects every commit quorum in two members, of which one may be stale. Each
-     * empty log beyond the first is one more stale disk, so a first start requires all members.
+     * Returns the term to which a second poll must move the members before its result is used, or 0 if this result is
+     * final. A missing voter may hold a vote or an acknowledgement that a stale disk has forgotten. Its term is at most
+     * one above the poll's, so two terms later it can complete neither an election nor a commit.
      */
-    private boolean hasEnoughReplies(List<String> voters) {
-        List<MemberState> replies =
-                voters.stream().map(states::get).filter(Objects::nonNull).toList();
-        long emptyCount = replies.stream()
-                .filter(state -> state.position().equals(LogPosition.EMPTY))
-                .count();
-        return replies.size() >= Math.min(voters.size(), voters.size() / 2 + 1 + Math.max(1, emptyCount));
+    long getFenceTerm() {
+        return getMissingNames().isEmpty() ? 0 : getMaxTerm() + 2;
+    }
+
+    /**
+     * Returns whether the member {@code name} must start with an empty log: a forced recovery has superseded its log,
+     * or that log is outdated and makes it the sole voter, which Ratis elects without a vote request.
+     */
+    boolean requiresEmptyLog(String name) {
+        MemberState state = getState(name);
+        return !state.position().equals(LogPosition.EMPTY)
+                && state.position().isBefore(getBestState().position())
+                && (isSuperseded(state)
+                        || (hasSoleVoter(state) && state.voters().contains(name)));
+    }
+
+    private MemberState getState(String name) {
+        return Objects.requireNonNull(states.get(name));
+    }
+
+    private Optional<String> findConflict() {
+        List<String> names = states.keySet().stream()
+                .filter(name -> !isSuperseded(getState(name)))
+                .toList();
+        return names.stream()
+                .flatMap(first -> names.stream()
+                        .filter(second ->
+                                first.compareTo(second) < 0 && getState(first).conflictsWith(getState(second)))
+                        .map(second -> AppliedHistory.describeConflict(first, second)))
+                .findFirst();
+    }
+
+    private Optional<String> checkVoters(List<String> voters) {
+        if (getBestState().position().equals(LogPosition.EMPTY)
+                && states.values().stream().noneMatch(state -> state.integrity() == Integrity.DAMAGED)) {
+            return checkReplies(voters, voters.size());
+        }
+        List<String> lostNames = voters.stream()
+                .filter(name -> states.containsKey(name) && hasLostEntries(getState(name)))
+                .toList();
+        int majorityCount = voters.size() / 2 + 1;
+        if (lostNames.size() >= majorityCount) {
+            return Optional.of("the logs of " + lostNames
+                    + ", a majority of the voters, are empty, damaged or superseded. Start them with their original disks, or "
+                    + FORCED_RECOVERY_STEP);
+        }
+        // No other voter can show that the group has grown since a sole voter's disk was copied.
+        MemberState soleVoter =
+                hasSoleVoter(getBestState()) && !voters.isEmpty() ? states.get(voters.getFirst()) : null;
+        if (soleVoter != null && soleVoter.integrity() != Integrity.VERIFIED) {
+            return checkReplies(configuredNames, configuredNames.size());
+        }
+        // The replies must intersect every commit quorum in one member more than there are stale disks.
+        return checkReplies(voters, Math.min(voters.size(), majorityCount + Math.max(1, lostNames.size())));
+    }
+
+    private Optional<String> checkReplies(List<String> names, int requiredCount) {
+        List<String> missingNames =
+                names.stream().filter(name -> !states.containsKey(name)).toList();
+        int awaitedCount = requiredCount - (names.size() - missingNames.size());
+        return awaitedCount <= 0
+                ? Optional.empty()
+                : Optional.of(awaitedCount + " of the coordinators " + missingNames
+                        + " must reply first. Start them or, if they are lost, " + FORCED_RECOVERY_STEP);
+    }
+
+    private boolean hasLostEntries(MemberState state) {
+        // A crash during the first election leaves voters that have a term but not yet the leader's first entry.
+        boolean awaitsFirstEntry = state.term() > 0 && getBestState().position().index() == 0;
+        return state.integrity() == Integrity.DAMAGED
+                || isSuperseded(state)
+                || (state.position().equals(LogPosition.EMPTY) && !awaitsFirstEntry);
+    }
+
+    private boolean isSuperseded(MemberState state) {
+        return Epochs.getEpoch(state.position().term())
+                < Epochs.getEpoch(getBestState().position().term());
+    }
+
+    private static boolean hasSoleVoter(MemberState state) {
+        return state.voters().size() == 1 && state.previousVoters().isEmpty();
     }
 
     /** Lists each member's log position, for the operator. */

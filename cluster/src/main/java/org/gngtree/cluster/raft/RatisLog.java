@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
     private final RatisOptions options;
@@ -45,7 +46,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     /**
      * The operator's override for a group that cannot reach its quorum any more: makes this stopped coordinator the
      * only voter, with the log that it has. Other coordinators discard their logs and join when they start. Commands
-     * that are not in this coordinator's log are lost.
+     * that are not in this coordinator's log are lost. Only its next start proceeds without the other coordinators.
      *
      * @return a description of the last entry that was kept
      */
@@ -134,20 +135,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 try (RatisMember started = starter.startMember(poll, stateMachine)) {
                     member = started;
                     RatisMember.BACKGROUND.execute(
-                            () -> repeatUntilStopped(POLL_INTERVAL, () -> pollMembers(starter.getPoller(), started)));
+                            () -> repeatUntilStopped(POLL_INTERVAL, () -> starter.repeatPoll(started.getGate())));
+                    RatisMember.BACKGROUND.execute(() -> repeatUntilStopped(SYNC_INTERVAL, started::syncProgress));
                     repeatUntilStopped(MemberWatchdog.CHECK_INTERVAL, new MemberWatchdog(started)::checkMember);
                 }
             }
         } catch (Throwable error) {
             reportFailure(error);
-        }
-    }
-
-    /** Later polls announce this member's addresses, detect reconnected peers and keep the vote floor reachable. */
-    private static void pollMembers(PeerPoller poller, RatisMember member) {
-        PollResult poll = poller.pollMembers(0);
-        if (poll.isSufficient()) {
-            member.getGate().lowerVoteFloor(poll.getBestState().position());
         }
     }
 

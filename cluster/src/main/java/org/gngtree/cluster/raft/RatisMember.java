@@ -2,6 +2,7 @@ package org.gngtree.cluster.raft;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -38,8 +39,10 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.core.io.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +60,8 @@ final class RatisMember implements Closeable {
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
     private final DirectorySynchronizer synchronizer;
+    private final StorageLayout layout;
+    private final AppliedHistory history;
     private final MessageGate gate;
     private final StateMachineAdapter adapter;
     private final ClientId clientId = ClientId.randomId();
@@ -67,6 +72,7 @@ final class RatisMember implements Closeable {
 
     private final ReadBarrier readBarrier = new ReadBarrier(() -> appendMessage(StateMachineAdapter.BARRIER));
     private final AtomicBoolean addingMember = new AtomicBoolean();
+    private volatile boolean damaged;
 
     /** Starts the server, with a closed gate, on storage that has adopted the term of {@code poll}. */
     RatisMember(
@@ -76,12 +82,19 @@ final class RatisMember implements Closeable {
             Function<String, @Nullable Member> memberLookup,
             Consumer<Throwable> failureHandler)
             throws IOException {
-        StorageLayout layout = StorageLayout.fromOptions(options);
+        layout = StorageLayout.fromOptions(options);
+        damaged = Files.exists(layout.getDamageMarkerFile());
+        history = new AppliedHistory(layout.getAppliedHistoryFile(), Epochs.getEpoch(poll.getMaxTerm()));
         synchronizer = new DirectorySynchronizer(layout);
         groupId = RaftGroupId.valueOf(options.clusterId());
         gate = new MessageGate(
-                options.name(), poll.getMaxTerm(), poll.getBestState().position(), synchronizer, failureHandler);
-        adapter = new StateMachineAdapter(stateMachine, layout, synchronizer, gate);
+                options.name(),
+                poll.getMaxTerm(),
+                poll.getBestState().position(),
+                history,
+                synchronizer,
+                failureHandler);
+        adapter = new StateMachineAdapter(stateMachine, layout, history, synchronizer, gate);
         Parameters parameters = new Parameters();
         parameters.put(
                 GatedRpcType.FACTORY_PARAMETER,
@@ -138,16 +151,32 @@ final class RatisMember implements Closeable {
     }
 
     MemberState getState() {
+        Integrity integrity = getIntegrity();
         long term = division.getInfo().getCurrentTerm();
         LogPosition position = gate.getPosition(division);
         RaftConfiguration configuration = division.getRaftConf();
-        return position.equals(LogPosition.EMPTY)
-                ? new MemberState(term, position, List.of(), List.of())
-                : new MemberState(
-                        term,
-                        position,
-                        listNames(configuration.getCurrentPeers()),
-                        listNames(configuration.getPreviousPeers()));
+        boolean empty = position.equals(LogPosition.EMPTY);
+        return new MemberState(
+                term,
+                position,
+                empty ? List.of() : listNames(configuration.getCurrentPeers()),
+                empty ? List.of() : listNames(configuration.getPreviousPeers()),
+                integrity,
+                history.getRanges());
+    }
+
+    AppliedHistory getHistory() {
+        return history;
+    }
+
+    /** Makes the applied history durable, and deletes the damage marker once the member has caught up. */
+    void syncProgress() throws IOException {
+        history.syncFile();
+        if (damaged && gate.isCaughtUp()) {
+            Files.deleteIfExists(layout.getDamageMarkerFile());
+            DurableFiles.syncPath(layout.getDamageMarkerFile().resolveSibling("."));
+            damaged = false;
+        }
     }
 
     OptionalLong getLeaderTerm() {
@@ -165,7 +194,7 @@ final class RatisMember implements Closeable {
                 && isInConfiguration(division.getId())
                 && (previousVoters.isEmpty()
                         || listNames(previousVoters).contains(division.getId().toString()))
-                && gate.isCaughtUp();
+                && getIntegrity() == Integrity.VERIFIED;
     }
 
     CompletableFuture<byte[]> appendCommand(byte[] command) {
@@ -241,9 +270,17 @@ final class RatisMember implements Closeable {
     public void close() throws IOException {
         gate.setOpen(false);
         submitter.shutdown();
-        try (synchronizer) {
+        try (synchronizer;
+                history) {
             server.close();
         }
+    }
+
+    private Integrity getIntegrity() {
+        if (damaged) {
+            return Integrity.DAMAGED;
+        }
+        return gate.isCaughtUp() ? Integrity.VERIFIED : Integrity.UNVERIFIED;
     }
 
     private boolean isInConfiguration(RaftPeerId id) {

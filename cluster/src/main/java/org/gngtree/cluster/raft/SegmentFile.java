@@ -3,12 +3,10 @@ package org.gngtree.cluster.raft;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param terms the term of each valid entry, from {@code firstIndex} on
  * @param configuration the last valid configuration entry
- * @param validSize the size in bytes of the header and the valid records
+ * @param validBytes the header and the valid records
  * @param damaged whether entries are unreadable that may have been fsynced; false for a torn last record
  */
 record SegmentFile(
@@ -38,7 +36,7 @@ record SegmentFile(
         long firstIndex,
         List<Long> terms,
         @Nullable LogEntryProto configuration,
-        int validSize,
+        byte[] validBytes,
         boolean damaged) {
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
     private static final Pattern FILE_NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
@@ -78,11 +76,12 @@ record SegmentFile(
         return firstIndex + terms.size() - 1;
     }
 
-    /** Truncates the file to its valid prefix, renames it to a closed segment, and returns its new path. */
+    /**
+     * Replaces the file by a closed segment with its valid prefix, and returns the new path. The bytes are written
+     * again because a failed fsync leaves them readable in the page cache, from which no later fsync writes them.
+     */
     Path closeFile() throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.truncate(validSize);
-        }
+        DurableFiles.writeFile(file, validBytes);
         return Files.move(
                 file,
                 file.resolveSibling(formatClosedName(firstIndex, getLastIndex())),
@@ -108,7 +107,7 @@ record SegmentFile(
         }
         boolean damaged =
                 lastIndex == Long.MAX_VALUE ? hasRecordAfter(bytes, offset) : firstIndex + terms.size() <= lastIndex;
-        return new SegmentFile(file, firstIndex, terms, configuration, offset, damaged);
+        return new SegmentFile(file, firstIndex, terms, configuration, Arrays.copyOf(bytes, offset), damaged);
     }
 
     private static boolean hasRecordAfter(byte[] bytes, int offset) throws IOException {

@@ -38,6 +38,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private final ReplicatedLog.StateMachine stateMachine;
     private final StorageLayout layout;
+    private final AppliedHistory history;
     private final DirectorySynchronizer synchronizer;
     private final MessageGate gate;
     private final StateMachineStorage storage = new SnapshotStorage();
@@ -49,10 +50,12 @@ final class StateMachineAdapter extends BaseStateMachine {
     StateMachineAdapter(
             ReplicatedLog.StateMachine stateMachine,
             StorageLayout layout,
+            AppliedHistory history,
             DirectorySynchronizer synchronizer,
             MessageGate gate) {
         this.stateMachine = stateMachine;
         this.layout = layout;
+        this.history = history;
         this.synchronizer = synchronizer;
         this.gate = gate;
     }
@@ -75,6 +78,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString data = entry.getStateMachineLogEntry().getLogData();
+        recordRange(AppliedRange.fromEntry(entry));
         Message reply = Message.EMPTY;
         if (data.startsWith(COMMAND_PREFIX)) {
             try {
@@ -101,6 +105,13 @@ final class StateMachineAdapter extends BaseStateMachine {
                     .setConfigurationEntry(newConfiguration)
                     .build();
         }
+    }
+
+    /** Ratis calls this method when it applies an entry that is not a command. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        recordRange(AppliedRange.fromPosition(term, index));
+        super.notifyTermIndexUpdated(term, index);
     }
 
     @Override
@@ -147,6 +158,8 @@ final class StateMachineAdapter extends BaseStateMachine {
         List<Path> files = listSnapshots();
         if (!files.isEmpty()) {
             SnapshotFile snapshot = SnapshotFile.readFile(files.getFirst());
+            recordRange(AppliedRange.fromPosition(
+                    snapshot.position().term(), snapshot.position().index()));
             stateMachine.restoreSnapshot(snapshot.state());
             configuration = snapshot.configuration();
             SnapshotInfo info = describeSnapshot(files.getFirst(), snapshot.position());
@@ -183,6 +196,15 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public StateMachineStorage getStateMachineStorage() {
         return storage;
+    }
+
+    private void recordRange(AppliedRange range) {
+        try {
+            history.recordRange(range);
+        } catch (IOException exception) {
+            gate.reportFailure(exception);
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private List<Path> listSnapshots() throws IOException {

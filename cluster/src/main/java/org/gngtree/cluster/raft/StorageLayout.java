@@ -31,6 +31,19 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolve("tmp");
     }
 
+    Path getAppliedHistoryFile() {
+        return groupDirectory.resolveSibling("applied-history");
+    }
+
+    /** Exists from a repair that dropped entries until the member has caught up. */
+    Path getDamageMarkerFile() {
+        return groupDirectory.resolveSibling("damaged");
+    }
+
+    Path getRecoveryPermitFile() {
+        return groupDirectory.resolveSibling("recovery-permit");
+    }
+
     /** Holds a copy of the files as they were before the latest repair or forced recovery. Ratis does not read it. */
     Path getBackupDirectory() {
         return groupDirectory.resolveSibling("backup");

@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -203,6 +204,19 @@ final class LoopbackGroup implements Closeable {
         blockedRaftLinks.add(List.of(source, destination));
     }
 
+    /** Opens the Raft links whose source and destination satisfy {@code isOpen}, and blocks all others. */
+    void retainRaftLinks(BiPredicate<Integer, Integer> isOpen) {
+        for (int source : listIndexes()) {
+            for (int destination : listOthers(source)) {
+                if (isOpen.test(source, destination)) {
+                    blockedRaftLinks.remove(List.of(source, destination));
+                } else {
+                    blockRaftLink(source, destination);
+                }
+            }
+        }
+    }
+
     void isolateMember(int index) {
         for (int other : listOthers(index)) {
             blockLink(index, other);
@@ -217,6 +231,15 @@ final class LoopbackGroup implements Closeable {
 
     void eraseDisk(int index) throws IOException {
         FileUtils.deleteFully(getDirectory(index));
+    }
+
+    void damageFirstEntry(int index) throws IOException {
+        Path file = SegmentFile.readDirectory(getLayout(index).getLogDirectory())
+                .getFirst()
+                .file();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[16] ^= 1;
+        Files.write(file, bytes);
     }
 
     /** Copies the disk of a stopped or idle member. */

@@ -52,6 +52,29 @@ class MemberStorageTest {
         group.startGroup(1);
     }
 
+    /**
+     * After a failed fsync, Linux keeps the unwritten pages readable but clean, so no later fsync writes them. Zeroing
+     * the original inodes through hard links emulates the eviction of such pages.
+     */
+    @Test
+    void entriesThatWereOnlyInThePageCacheAreWrittenAgain() throws IOException {
+        Path linkDirectory = Files.createDirectory(root.resolve("links"));
+        for (Path file : DurableFiles.listTree(layout.groupDirectory())) {
+            if (Files.isRegularFile(file)) {
+                Files.createLink(linkDirectory.resolve(file.getFileName()), file);
+            }
+        }
+        LogPosition position = MemberStorage.openStorage(group.createOptions(0), false)
+                .getState()
+                .position();
+
+        for (Path link : DurableFiles.listDirectory(linkDirectory)) {
+            Files.write(link, new byte[(int) Files.size(link)]);
+        }
+
+        assertThat(StorageScan.scanFiles(layout).getPosition()).isEqualTo(position);
+    }
+
     @Test
     void snapshotIsFoundAfterCrashBetweenTheRenamesOfAnInstallation() throws IOException {
         Files.move(layout.getSnapshotDirectory(), layout.groupDirectory().resolve("sm.tmp20260101"));
@@ -64,7 +87,7 @@ class MemberStorageTest {
         SegmentFile segment =
                 SegmentFile.readDirectory(layout.getLogDirectory()).getLast();
         byte[] bytes = Files.readAllBytes(segment.file());
-        bytes[segment.validSize() - 1000] ^= 1;
+        bytes[segment.validBytes().length - 1000] ^= 1;
         Files.write(segment.file(), bytes);
 
         group.startMembers(0);

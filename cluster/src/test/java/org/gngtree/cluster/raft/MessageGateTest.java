@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,6 +113,35 @@ class MessageGateTest {
 
             assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
             assertThat(reply.getMatchIndex()).isNegative();
+        }
+    }
+
+    /** Ratis has forgotten its commit index after the restart, and would truncate the log. */
+    @Test
+    void leaderCannotReplaceEntryAppliedBeforeRestart(@TempDir Path directory) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(directory, 3)) {
+            try (RatisMember member = startFollower(group)) {
+                assertThat(appendEntries(1, 0, 4)).succeedsWithin(TIMEOUT);
+                member.getGate()
+                        .handleAppendRequest(createRequest(1)
+                                .setPreviousLog(TermIndex.valueOf(1, 4).toProto())
+                                .setLeaderCommit(2)
+                                .build());
+                LoopbackGroup.waitUntil(
+                        "index 2 is applied",
+                        () -> member.getDivision().getInfo().getLastAppliedIndex() == 2);
+            }
+            try (RatisMember member = startFollower(group)) {
+                assertThat(appendEntries(2, 3, 3))
+                        .as("replacement of uncommitted entries")
+                        .succeedsWithin(TIMEOUT);
+
+                assertThatThrownBy(() -> appendEntries(2, 2, 3)).hasMessageContaining("--force-recovery");
+
+                assertThat(group.hasFailed(0)).isTrue();
+                assertThat(member.getDivision().getRaftLog().getTermIndex(2).getTerm())
+                        .isEqualTo(1);
+            }
         }
     }
 

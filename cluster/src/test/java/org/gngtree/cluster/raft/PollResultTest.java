@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.junit.jupiter.api.Test;
 
 /** Checks how many replies a starting member requires. */
@@ -41,11 +42,14 @@ class PollResultTest {
         Map<String, MemberState> states = new HashMap<>();
         withLog.chars()
                 .forEach(name -> states.put(
-                        Character.toString(name), new MemberState(1, new LogPosition(1, 5), voters, previousVoters)));
+                        Character.toString(name),
+                        new MemberState(
+                                1, new LogPosition(1, 5), voters, previousVoters, Integrity.VERIFIED, List.of())));
         withoutLog
                 .chars()
                 .forEach(name -> states.put(
-                        Character.toString(name), new MemberState(0, LogPosition.EMPTY, List.of(), List.of())));
+                        Character.toString(name),
+                        new MemberState(0, LogPosition.EMPTY, List.of(), List.of(), Integrity.UNVERIFIED, List.of())));
         return new PollResult(states, FIVE).isSufficient();
     }
 }

@@ -74,8 +74,9 @@ class StaleDiskTest {
         }
     }
 
+    /** Nothing shows that the third log is complete, so the operator must decide. */
     @Test
-    void twoEmptyDisksWaitForTheThirdAndAdoptItsLog() throws IOException {
+    void twoEmptyDisksAdoptTheThirdLogOnlyAfterForcedRecovery() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
             group.stopMembers(0, 1, 2);
@@ -85,6 +86,11 @@ class StaleDiskTest {
             group.startMembers(0, 1);
             group.assertNoLeader();
 
+            group.startMembers(2);
+            group.assertNoLeader();
+
+            group.stopMembers(2);
+            RatisLog.forceRecovery(group.createOptions(2));
             group.startMembers(2);
             group.awaitConvergence();
         }

@@ -1,0 +1,160 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Creates the situations in which stale disks form a quorum, and checks that no second history replaces the first. */
+@Execution(ExecutionMode.CONCURRENT)
+class StaleQuorumTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void copyOfSoleVoterWaitsForAddedMembers() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            group.startGroup(5);
+            group.saveDisk(0);
+            group.addMember();
+            group.addMember();
+
+            growAndRestoreFirstMember(group);
+        }
+    }
+
+    /** The copy is taken before the first start, so it includes the {@link RecoveryPermit}. */
+    @Test
+    void copyAfterForcedRecoveryWaitsForOtherMembers() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(5);
+            group.stopMembers(0, 1, 2);
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.saveDisk(0);
+            group.startMembers(0);
+
+            growAndRestoreFirstMember(group);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "5, false", "3, true"})
+    void erasedOrDamagedMajorityRequiresForcedRecovery(int memberCount, boolean damaged) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, memberCount)) {
+            group.startGroup(5);
+            List<Long> retainedIds = group.getStateMachine(0).getIds();
+            int[] majority = IntStream.range(memberCount / 2, memberCount).toArray();
+            group.stopMembers(IntStream.range(0, memberCount / 2).toArray());
+            group.commitCommands(5);
+            group.stopMembers(majority);
+            for (int index : majority) {
+                if (damaged) {
+                    group.damageFirstEntry(index);
+                    // The repair must not hide the damage from the next start.
+                    MemberStorage.openStorage(group.createOptions(index), false);
+                } else {
+                    group.eraseDisk(index);
+                }
+            }
+
+            group.startMembers(group.listIndexes());
+            group.assertNoLeader();
+
+            group.stopMembers(group.listIndexes());
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.acceptLoss(retainedIds);
+            group.startGroup(1);
+        }
+    }
+
+    /** The leader holds an acknowledgement of the erased member, whose later polls do not reach the leader. */
+    @Test
+    void voteFloorIsNotLoweredWhileUnreachableLeaderCanCommit() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            group.startGroup(10);
+            LoopbackGroup.sleepMillis(3000);
+            int leader = group.awaitLeader();
+            int[] others = group.listOthers(leader);
+            int erased = others[0];
+            int late = others[1];
+            group.retainRaftLinks((source, destination) -> source == leader && destination == erased);
+            CompletableFuture<Boolean> command = group.appendCommand(leader, 200);
+            // An isolated Ratis leader stays the leader while it receives commands.
+            Thread.startVirtualThread(() -> {
+                while (!command.isDone()) {
+                    group.appendCommand(leader, 200);
+                    LoopbackGroup.sleepMillis(1000);
+                }
+            });
+            LoopbackGroup.sleepMillis(700);
+            group.blockRaftLink(leader, erased);
+            group.stopMembers(erased);
+            group.eraseDisk(erased);
+            group.startMembers(erased);
+            group.awaitOpenPort(erased);
+            group.blockLink(erased, leader);
+            LoopbackGroup.sleepMillis(3000);
+
+            group.retainRaftLinks((source, destination) -> source == leader && destination == late);
+            command.join();
+            group.stopMembers(leader, late);
+            group.healLinks();
+
+            group.awaitConvergence();
+        }
+    }
+
+    /** Four old copies cannot be told from a restart. The fifth member is the only evidence of the lost commands. */
+    @Test
+    void intactMemberStopsGroupOfOldCopiesAndKeepsItsLog() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            group.startGroup(5);
+            int[] restored = group.listOthers(0);
+            for (int index : restored) {
+                group.saveDisk(index);
+            }
+            group.awaitConvergence();
+            List<Long> appliedIds = group.getStateMachine(0).getIds();
+            group.stopMembers(group.listIndexes());
+            for (int index : restored) {
+                group.restoreDisk(index);
+            }
+            group.startMembers(restored);
+            group.commitCommands(10);
+
+            group.startMembers(0);
+            LoopbackGroup.waitUntil(
+                    "the old copies stop",
+                    () -> IntStream.of(restored).filter(group::hasFailed).count() >= 3);
+            assertThat(group.getLog(0).isVoting()).isFalse();
+
+            group.stopMembers(group.listIndexes());
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.acceptLoss(appliedIds);
+            group.startGroup(1);
+        }
+    }
+
+    private static void growAndRestoreFirstMember(LoopbackGroup group) throws IOException {
+        group.startMembers(1, 2);
+        group.awaitConvergence();
+        group.commitCommands(5);
+        group.stopMembers(0, 1, 2);
+        group.restoreDisk(0);
+
+        group.startMembers(0);
+        group.assertNoLeader();
+
+        group.startMembers(1, 2);
+        group.awaitConvergence();
+    }
+}
