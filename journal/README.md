@@ -30,6 +30,8 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
+| | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
+| | [import-space](import-space.md) | Admitting and aborting imports by disk space |
 | | [schedule-clock](schedule-clock.md) | Schedules under clock jumps, and the cron syntax |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
 | | [python-client](python-client.md) | The client's HTTP layer |

@@ -1,0 +1,43 @@
+# Disk space of imports
+
+## Problem
+
+Release 0.1.0 opened any import: a request for 20 billion rows of dimension 64 (5 TB) succeeded on a disk with 70 GB.
+The import then filled the disks, every upload of every dataset got 503, and the chunks stayed for six hours because the
+command leaves a failed import open for resumption. Nothing listed the open imports.
+
+## Admission
+
+| Option | Result |
+|---|---|
+| Ask every worker at each admission | Fresh figures, but 1,000 calls per import, and a hung worker delays it. Not built |
+| Check in the state machine, with the capacity as a field of the command | Atomic, but the catalog has no clock, so an interrupted import would keep its whole reservation for six hours. Not built |
+| **Check on the leader, one admission at a time, from heartbeats** | Chosen. Only the expected row count is stored; a new leader counts every import as active again |
+
+Summing the free space was wrong in three ways:
+
+- Replicas need distinct workers. Four disks of 6 MB and one of 100 GB hold 12 MB with three replicas, not 33 GB. The
+  capacity is the minimum, over k below the replica count R, of the space outside the k largest disks divided by R - k.
+- The workers of a loopback cluster each report the same file system. Heartbeats now carry its device number. Containers
+  with different addresses on one disk are still counted separately.
+- A heartbeat lags. The first version admitted 6 MB where 4 MB were available, in `ImportSpaceTest`: 5 MB of another
+  import had just left its reservation and had not yet reached a report. Files placed after the oldest report's revision
+  now count as used. If only they decide, the request waits for new reports.
+
+The refusal is 409, because clients retry 503 for two minutes. If fewer workers than replicas have any space, it stays
+503: that is an outage, such as a failed disk, and no smaller request would succeed.
+
+## Freeing space
+
+Estimates fail for labels, for an expected count of 0, and when another program takes the space. The leader therefore
+also aborts an import whose next chunk has had no room for 30 s. It aborts one at a time, first one that exceeded its
+expected count, so that an honest import survives. Silent workers count as having room.
+
+Evicting an idle resumable import in favour of a new one was rejected, since its owner was promised six hours. It loses
+only its reservation. Imports with a random key cannot be resumed by anyone, so the clients declare that and send
+keepalives. A short timeout without keepalives would have ended a `DatasetImport` that is fed slowly.
+
+## The false shortage of the demo
+
+"Workers report 0" had two causes: the first heartbeat could precede the first measurement, and a new leader counted a
+missing heartbeat as no space. `BuildQueueTest` reproduces each.
