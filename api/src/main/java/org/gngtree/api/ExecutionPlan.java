@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 public record ExecutionPlan(
         @Nullable Training training,
         @Nullable Shuffle shuffle,
-        @Nullable Replication replication) {
-    public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null, null);
+        @Nullable Replication replication,
+        @Nullable RowFiles rowFiles) {
+    public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null, null, null);
 
     /** Where the upper tree nodes train. See journal/root-contention.md. */
     public enum Training {
@@ -46,14 +47,26 @@ public record ExecutionPlan(
         TWO_HOP
     }
 
-    /** How a shard reaches its replicas. See journal/data-movement.md. */
+    /** How an index file reaches its replicas. See journal/data-movement.md. */
     public enum Replication {
         /** The replicas copy the finished file. */
         COPY,
         /**
-         * Every replica pulls the rows and builds the same file. Codes and tree nodes do not cross the network, but
-         * construction runs three times. Use it where workers have many cores and the network is slow.
+         * Every replica pulls the rows and builds the same file. Rows cross the network and are built three
+         * times, but every replica can write a row file. Use it where queries must not slow down after a failure.
          */
         BUILD_ON_EACH
+    }
+
+    /** Where a search reads the rows of its candidates. See journal/version-layout.md. */
+    public enum RowFiles {
+        /** The builder of a shard keeps its rows in a file. Other replicas read them from the input chunks. */
+        ON_BUILDER,
+
+        /**
+         * Every search reads from the input chunks. A version takes less than half the disk space and the build writes
+         * less, but each query calls many more workers. Use it where disks are small and queries are few.
+         */
+        NONE
     }
 }

@@ -18,7 +18,10 @@ final class PlanOptions {
     @Option(names = "--replication-plan", paramLabel = "PLAN", description = "copy (default) or build_on_each.")
     ExecutionPlan.@Nullable Replication replication;
 
+    @Option(names = "--row-files", paramLabel = "PLAN", description = "on_builder (default) or none.")
+    ExecutionPlan.@Nullable RowFiles rowFiles;
+
     ExecutionPlan toPlan() {
-        return new ExecutionPlan(training, shuffle, replication);
+        return new ExecutionPlan(training, shuffle, replication, rowFiles);
     }
 }

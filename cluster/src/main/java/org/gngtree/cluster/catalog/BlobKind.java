@@ -6,6 +6,11 @@ import java.util.Locale;
 public enum BlobKind {
     CHUNK(Replication.IRREPLACEABLE),
     LABELS(Replication.IRREPLACEABLE),
+    /** The tree nodes, codes and ids of a shard. */
+    INDEX(Replication.RECOMPUTABLE),
+    /** The rows of a shard, in the order of its index file. */
+    ROWS(Replication.LOCAL_CACHE),
+    /** A shard of release 0.1.0, until it is converted to an index file. */
     SHARD(Replication.RECOMPUTABLE),
     MANIFEST(Replication.BROADCAST),
     CHECKPOINT(Replication.RECOMPUTABLE);
@@ -40,13 +45,15 @@ public enum BlobKind {
         return infix;
     }
 
-    /** A replication policy. Under each, the catalog places the full replica count. */
+    /** A replication policy. Under all but the last, the catalog places the full replica count. */
     public enum Replication {
         /** Only a copy can restore a replica. */
         IRREPLACEABLE,
         /** A function of the input, which is computed again if no replica remains. */
         RECOMPUTABLE,
         /** Every node keeps a copy, and can restore a replica from it. */
-        BROADCAST
+        BROADCAST,
+        /** Not in the catalog and never waited for. A worker keeps it while it is a replica of the shard's index file. */
+        LOCAL_CACHE
     }
 }

@@ -31,6 +31,11 @@ public final class BlobNames {
         return ownerId + kind.getInfix() + index;
     }
 
+    /** Returns the name of the file of {@code kind} that belongs to the same shard as the file {@code name}. */
+    public static String getSiblingName(String name, BlobKind kind) {
+        return name.replace(BlobKind.fromName(name).getInfix(), kind.getInfix());
+    }
+
     public static boolean isBlobName(String name) {
         return OWNED_NAME.matcher(name).matches();
     }

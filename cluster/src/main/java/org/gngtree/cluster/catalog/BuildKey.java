@@ -10,6 +10,14 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  *     have no hash
  */
 public record BuildKey(long id, long contentHash) {
+    public String getIndexName(int shardIndex) {
+        return getBlobName(BlobKind.INDEX, shardIndex);
+    }
+
+    public String getRowsName(int shardIndex) {
+        return getBlobName(BlobKind.ROWS, shardIndex);
+    }
+
     public String getShardName(int shardIndex) {
         return getBlobName(BlobKind.SHARD, shardIndex);
     }

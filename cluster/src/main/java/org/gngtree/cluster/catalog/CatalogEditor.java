@@ -195,6 +195,7 @@ public final class CatalogEditor {
         BuildKey key = base.getBuildKey(version.buildId());
         removeBlob(key.getManifestName());
         for (int shardIndex = 0; shardIndex < version.shardCount(); shardIndex++) {
+            removeBlob(key.getIndexName(shardIndex));
             removeBlob(key.getShardName(shardIndex));
         }
     }

@@ -132,7 +132,8 @@ public final class ReplicaReconciler {
 
     /** A lagging catalog errs on the safe side: it knows neither the newer owners nor that an owner has finished. */
     private boolean isReferenced(Catalog catalog, String name) {
-        Blob blob = catalog.blobs().get(name);
+        boolean isCache = BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE;
+        Blob blob = catalog.blobs().get(isCache ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
         return catalog.isOwnerActive(BlobNames.getOwnerId(name))
                 || (blob != null
                         && (isBroadcast(name)

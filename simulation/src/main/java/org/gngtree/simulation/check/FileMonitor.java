@@ -59,7 +59,8 @@ public final class FileMonitor implements ClusterListener {
         }
         for (SimulatedNode node : cluster.getNodes()) {
             for (String name : node.getMachine().getDisk().getFiles().keySet()) {
-                Blob blob = catalog.blobs().get(name);
+                Blob blob = catalog.blobs()
+                        .get(BlobKind.ROWS.matchesName(name) ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
                 // Every node may keep the manifests of the retained versions.
                 boolean isExpected = blob == null
                         ? HistoryMarker.isMarkerName(name)
