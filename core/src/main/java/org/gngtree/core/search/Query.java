@@ -1,6 +1,7 @@
 package org.gngtree.core.search;
 
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.filter.ReferenceDistance;
 
 /**
  * An exact query. Bounds are inclusive. The arrays are not copied and must not be modified.
@@ -33,6 +34,15 @@ public sealed interface Query {
             case Knn _ -> throw new IllegalStateException("a kNN query has no pages");
             case Radius radius -> new Radius(radius.vector(), radius.squaredRadius(), afterId, limit);
             case Box box -> new Box(box.lower(), box.upper(), afterId, limit);
+        };
+    }
+
+    /** Returns the reference squared distance of the row at {@code values[offset]}: for a box, 0 inside and +infinity outside. */
+    default double measureRow(float[] values, int offset) {
+        return switch (this) {
+            case Knn knn -> ReferenceDistance.computeSquaredDistance(knn.vector(), values, offset);
+            case Radius radius -> ReferenceDistance.computeSquaredDistance(radius.vector(), values, offset);
+            case Box box -> box.containsRow(values, offset) ? 0 : Double.POSITIVE_INFINITY;
         };
     }
 
@@ -109,6 +119,16 @@ public sealed interface Query {
                         .formatted(lower.length, upper.length));
             }
             checkPage(afterId, limit);
+        }
+
+        private boolean containsRow(float[] values, int offset) {
+            for (int axis = 0; axis < lower.length; axis++) {
+                float value = values[offset + axis];
+                if (value < lower[axis] || value > upper[axis]) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         @Override

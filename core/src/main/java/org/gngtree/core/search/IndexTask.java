@@ -1,0 +1,46 @@
+package org.gngtree.core.search;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.gngtree.core.shard.ShardIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query on some open shards.
+ *
+ * @param bound for a kNN query, rows with a greater squared distance are omitted; other queries ignore it
+ * @param shouldCancel is tested before each subtree and after rows were read
+ * @param route null if only the subtrees' own regions exclude them
+ */
+public record IndexTask(
+        List<ShardIndex> shards,
+        Query query,
+        double bound,
+        Predicate<SearchCounts> shouldCancel,
+        @Nullable Route route) {
+    public IndexTask(List<ShardIndex> shards, Query query, double bound, Predicate<SearchCounts> shouldCancel) {
+        this(shards, query, bound, shouldCancel, null);
+    }
+
+    /** Returns a task that is never cancelled. */
+    public static IndexTask create(List<ShardIndex> shards, Query query, double bound) {
+        return new IndexTask(shards, query, bound, _ -> false);
+    }
+
+    /**
+     * Returns this task with the same answer, searching only the subtrees that the upper tree does not exclude.
+     *
+     * @param shardIndexes the indexes of this task's shards in the manifest of {@code router}; the shards must be in that order
+     */
+    public IndexTask withRouter(ShardRouter router, BitSet shardIndexes) {
+        if (shardIndexes.cardinality() != shards.size()) {
+            throw new IllegalArgumentException(
+                    "got %d shard indexes, expected %d".formatted(shardIndexes.cardinality(), shards.size()));
+        }
+        return new IndexTask(shards, query, bound, shouldCancel, new Route(router, shardIndexes));
+    }
+
+    /** The parameters of {@link #withRouter}. */
+    public record Route(ShardRouter router, BitSet shardIndexes) {}
+}

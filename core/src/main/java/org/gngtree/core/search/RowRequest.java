@@ -1,0 +1,11 @@
+package org.gngtree.core.search;
+
+import org.gngtree.core.shard.ShardIndex;
+
+/**
+ * The rows of one shard whose exact distance a query needs. There is at least one. The arrays must not be modified.
+ *
+ * @param rowIndexes ascending
+ * @param ids the id of each row
+ */
+public record RowRequest(Query query, ShardIndex shard, int[] rowIndexes, long[] ids) {}

@@ -1,0 +1,46 @@
+package org.gngtree.core.shard;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.filter.Region;
+import org.gngtree.core.io.SectionReader;
+
+/** One subtree of a {@link ShardIndex}. Immutable. */
+public final class IndexSubtree {
+    /** The heap size of a node's objects without the contents of their arrays. */
+    private static final int NODE_OVERHEAD_BYTES = 160;
+
+    private final IndexNode root;
+    private final Region region;
+    private final IdColumn ids;
+    private final long memoryBytes;
+
+    /** Reads the frames that {@link IndexSubtreeWriter} wrote. */
+    IndexSubtree(SectionReader reader, int dimension, int firstRow) throws IOException {
+        byte[] nodeBytes = reader.readFrame();
+        root = IndexNode.readFrom(Buffers.wrap(nodeBytes), dimension, firstRow);
+        ids = new IdColumn(root, reader.readFrame());
+        ByteBuffer ball = Buffers.wrap(reader.readFrame());
+        region = new Region(root.box(), Buffers.getFloats(ball, dimension), ball.getDouble());
+        memoryBytes = nodeBytes.length + root.streamNodes().count() * NODE_OVERHEAD_BYTES + ids.getBytes().length;
+    }
+
+    public IndexNode getRoot() {
+        return root;
+    }
+
+    /** Returns the region that the shard's summary holds in rounded form. */
+    public Region getRegion() {
+        return region;
+    }
+
+    /** Returns the id at a row index of the shard that belongs to this subtree. */
+    public long getId(int row) {
+        return ids.getId(row);
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+}

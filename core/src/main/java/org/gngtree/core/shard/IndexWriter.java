@@ -1,0 +1,54 @@
+package org.gngtree.core.shard;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.io.FileHeader;
+import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.kernel.Hashes;
+import org.gngtree.core.tree.Subtree;
+
+/** Writes index files. The same subtrees give the same bytes on every machine and at every vector width. */
+public final class IndexWriter {
+    private static final String FORMAT_NAME = "index";
+    private static final int VERSION_INITIAL = 1;
+
+    private IndexWriter() {}
+
+    /**
+     * Writes the index of at least one subtree. Does not flush or close {@code output}.
+     *
+     * <p>The first frame has int32 dimension, int32 subtree count and an int64 hash of the subtrees, which salts the later
+     * checksums, so that parts of two valid files do not form a third. The frames of each subtree and a frame with the
+     * returned summary follow.
+     */
+    public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
+            throws IOException {
+        SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
+        long contentKey = subtrees.stream()
+                .mapToLong(subtree -> Buffers.wrap(subtree.root().hash()).getLong())
+                .reduce(0, Hashes::combine);
+        writer.writeFrame(Buffers.allocate(2 * Integer.BYTES + Long.BYTES)
+                .putInt(subtrees.getFirst().rows().getDimension())
+                .putInt(subtrees.size())
+                .putLong(contentKey)
+                .array());
+        writer.extendSalt(contentKey);
+        List<SubtreeSummary> summaries = new ArrayList<>();
+        long rowChecksum = 0;
+        for (Subtree subtree : subtrees) {
+            IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(subtree);
+            summaries.add(subtreeWriter.writeFrames(writer));
+            rowChecksum += subtreeWriter.getRowChecksum();
+        }
+        ShardSummary summary = ShardSummary.create(summaries, rowChecksum);
+        writer.writeFrame(summary.toBytes());
+        return summary;
+    }
+
+    static FileHeader createHeader(String instanceId) {
+        return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
+    }
+}

@@ -1,0 +1,94 @@
+package org.gngtree.core.shard;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.SectionReader;
+
+/**
+ * The verified content of an index file, held on the heap. A row index counts the shard's rows in subtree order, then in
+ * leaf order, with ids ascending within a leaf. Immutable.
+ */
+public final class ShardIndex {
+    private final int dimension;
+    private final List<IndexSubtree> subtrees;
+    private final int[] subtreeStarts;
+    private final ShardSummary summary;
+    private final long memoryBytes;
+
+    private ShardIndex(int dimension, List<IndexSubtree> subtrees, ShardSummary summary) {
+        this.dimension = dimension;
+        this.subtrees = List.copyOf(subtrees);
+        this.summary = summary;
+        subtreeStarts = subtrees.stream()
+                .mapToInt(subtree -> subtree.getRoot().firstRow())
+                .toArray();
+        memoryBytes = subtrees.stream().mapToLong(IndexSubtree::getMemoryBytes).sum();
+    }
+
+    /**
+     * Reads a whole file of {@link IndexWriter}. The caller closes {@code source}, which the result does not use.
+     *
+     * @throws CorruptDataException if any byte of the file is damaged
+     */
+    public static ShardIndex open(ByteSource source, String instanceId) throws IOException {
+        SectionReader reader = new SectionReader(source, IndexWriter.createHeader(instanceId));
+        ByteBuffer shape = Buffers.wrap(reader.readFrame());
+        int dimension = shape.getInt();
+        int subtreeCount = shape.getInt();
+        reader.extendSalt(shape.getLong());
+        List<IndexSubtree> subtrees = new ArrayList<>();
+        for (int row = 0;
+                subtrees.size() < subtreeCount;
+                row = subtrees.getLast().getRoot().getEndRow()) {
+            subtrees.add(new IndexSubtree(reader, dimension, row));
+        }
+        ShardSummary summary = ShardSummary.fromBytes(reader.readFrame());
+        reader.checkEndOfFile();
+        return new ShardIndex(dimension, subtrees, summary);
+    }
+
+    /** Estimates {@link #getMemoryBytes} before the file is opened. */
+    public static long estimateMemoryBytes(long fileSize) {
+        return fileSize + fileSize / 8;
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    public int getRowCount() {
+        return subtrees.getLast().getRoot().getEndRow();
+    }
+
+    public List<IndexSubtree> getSubtrees() {
+        return subtrees;
+    }
+
+    /** Returns the summary that the writer returned. It equals the manifest's if this is the right file. */
+    public ShardSummary getSummary() {
+        return summary;
+    }
+
+    /** Returns the approximate heap size. */
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    public long getId(int row) {
+        int position = Arrays.binarySearch(subtreeStarts, Objects.checkIndex(row, getRowCount()));
+        return subtrees.get(position >= 0 ? position : -position - 2).getId(row);
+    }
+
+    public long[] getIds(int firstRow, int rowCount) {
+        long[] ids = new long[rowCount];
+        Arrays.setAll(ids, index -> getId(firstRow + index));
+        return ids;
+    }
+}
