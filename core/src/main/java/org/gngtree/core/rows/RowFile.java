@@ -1,0 +1,123 @@
+package org.gngtree.core.rows;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.io.BlockLayout;
+import org.gngtree.core.io.FloatCodec;
+import org.gngtree.core.io.RecordReader;
+import org.gngtree.core.io.SectionReader;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.SubtreeSummary;
+
+/**
+ * The rows of one shard in the order of its index, without ids; see {@link RowFileWriter}. Rows are verified as they are
+ * read, so damage causes a {@link CorruptDataException} and never a wrong value. Thread-safe.
+ */
+public final class RowFile implements RowReader, Closeable {
+    /** Copying this many unused bytes from the page cache costs about as much as another system call. */
+    private static final int MAX_GAP_BYTES = 4096;
+
+    private final ByteSource source;
+    private final BlockLayout[] sections;
+    /** The row index at which each section starts, followed by the row count. */
+    private final int[] firstRows;
+
+    private final int dimension;
+
+    private RowFile(ByteSource source, BlockLayout[] sections, int[] firstRows) {
+        this.source = source;
+        this.sections = sections;
+        this.firstRows = firstRows;
+        this.dimension = sections[0].recordSize() / Float.BYTES;
+    }
+
+    /**
+     * Opens a row file. If this fails, the caller closes {@code source}.
+     *
+     * @throws CorruptDataException if the file is truncated or was written for other subtrees than {@code expected}
+     */
+    public static RowFile open(ByteSource source, String instanceId, ShardSummary expected) throws IOException {
+        SectionReader reader = new SectionReader(source, RowFileWriter.createHeader(instanceId));
+        List<SubtreeSummary> subtrees = expected.decodeSubtrees();
+        BlockLayout[] sections = new BlockLayout[subtrees.size()];
+        int[] firstRows = new int[sections.length + 1];
+        for (int index = 0; index < sections.length; index++) {
+            SubtreeSummary subtree = subtrees.get(index);
+            reader.extendSalt(RowFileWriter.getContentKey(subtree.hash()));
+            sections[index] = reader.skipRecords(RowFileWriter.getRecordSize(subtree), subtree.rowCount());
+            firstRows[index + 1] = firstRows[index] + subtree.rowCount();
+        }
+        reader.readFrame();
+        reader.checkEndOfFile();
+        return new RowFile(source, sections, firstRows);
+    }
+
+    @Override
+    public RowBlock readRows(int firstRow, long[] ids) throws IOException {
+        RowBlock rows = new RowBlock(dimension, ids.length);
+        visitRows(RowGroups.createRange(firstRow, ids.length), (index, values) -> rows.addRow(ids[index], values, 0));
+        return rows;
+    }
+
+    /** Passes the rows at the ascending {@code rowIndexes} to {@code visitor}. Rows that are close share one read. */
+    public void visitRows(int[] rowIndexes, RowVisitor visitor) throws IOException {
+        RecordReader reader = new RecordReader();
+        float[] values = new float[dimension];
+        for (int index = 0; index < rowIndexes.length; ) {
+            int section = findSection(rowIndexes[index]);
+            int firstRow = firstRows[section];
+            int end = findReadEnd(rowIndexes, index, section);
+            reader.loadRecords(
+                    source, sections[section], rowIndexes[index] - firstRow, rowIndexes[end - 1] + 1 - firstRow);
+            for (; index < end; index++) {
+                int offset = reader.locateRecord(rowIndexes[index] - firstRow);
+                FloatCodec.decodeFloats(reader.getBytes(), offset, values, 0, dimension);
+                visitor.visitRow(index, values);
+            }
+        }
+    }
+
+    private int findSection(int row) {
+        int position = Arrays.binarySearch(firstRows, Objects.checkIndex(row, firstRows[sections.length]));
+        return position >= 0 ? position : -position - 2;
+    }
+
+    /** Returns the end of the elements of {@code rowIndexes} that share a read with the one at {@code start}. */
+    private int findReadEnd(int[] rowIndexes, int start, int section) {
+        BlockLayout layout = sections[section];
+        int maxStep = 1 + MAX_GAP_BYTES / layout.recordSize();
+        long endRow = Math.min(firstRows[section + 1], (long) rowIndexes[start] + RecordReader.getMaxLoadCount(layout));
+        int end = start + 1;
+        for (; end < rowIndexes.length; end++) {
+            int step = rowIndexes[end] - rowIndexes[end - 1];
+            if (step < 0) {
+                throw new IllegalArgumentException(
+                        "rowIndexes must ascend, got %d after %d".formatted(rowIndexes[end], rowIndexes[end - 1]));
+            }
+            if (step > maxStep || rowIndexes[end] >= endRow) {
+                break;
+            }
+        }
+        return end;
+    }
+
+    /** Closes the source. */
+    @Override
+    public void close() throws IOException {
+        source.close();
+    }
+
+    /** Receives the rows of {@link #visitRows}. */
+    @FunctionalInterface
+    public interface RowVisitor {
+        /** Receives the row at {@code rowIndexes[index]}. The next call overwrites {@code values}. */
+        void visitRow(int index, float[] values);
+    }
+}

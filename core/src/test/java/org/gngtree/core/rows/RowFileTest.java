@@ -1,0 +1,122 @@
+package org.gngtree.core.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.TreeNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes row files of three subtrees and compares what is read with the subtrees' rows. */
+class RowFileTest {
+    private static final String INSTANCE_ID = "rows";
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 64, 300})
+    void readsScatteredAndConsecutiveRows(int dimension) throws IOException {
+        TestShard shard = createShard(InputKind.WHOLE_RANGE, 1501, dimension);
+        RowFile file = shard.openFile(shard.bytes);
+        assertThat(file.readRows(0, shard.rows.getIds()).getValues()).isEqualTo(shard.rows.getValues());
+        for (int count : new int[] {0, 1, 30, 1000}) {
+            int[] rowIndexes = new SplittableRandom(count)
+                    .ints(count, 0, shard.rows.getRowCount())
+                    .sorted()
+                    .toArray();
+            RowBlock expected = new RowBlock(dimension, count);
+            expected.addRows(shard.rows, rowIndexes, 0, count);
+            RowBlock actual = new RowBlock(dimension, count);
+            file.visitRows(rowIndexes, (index, values) -> actual.addRow(index, values, 0));
+            assertThat(actual.getValues()).isEqualTo(expected.getValues());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50, 51, 203, 500, 10_000})
+    void assemblerWritesTheSameBytesForAnyBatchSize(int batchRowCount) throws IOException {
+        TestShard shard = createShard(InputKind.CLUSTERS, 203, 5);
+        assertThat(shard.assembleFile(batchRowCount)).isEqualTo(shard.bytes);
+        shard.rows.getValues()[7]++;
+        assertThatThrownBy(() -> shard.assembleFile(batchRowCount)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void detectsEveryFlippedByteAndTruncation() throws IOException {
+        TestShard shard = createShard(InputKind.CLUSTERS, 60, 5);
+        for (int position = 0; position < shard.bytes.length; position++) {
+            byte[] flipped = shard.bytes.clone();
+            flipped[position] ^= (byte) (1 << (position % Byte.SIZE));
+            byte[] truncated = Arrays.copyOf(shard.bytes, position);
+            assertThatThrownBy(() -> shard.openFile(flipped).readRows(0, shard.rows.getIds()))
+                    .isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> shard.openFile(truncated)).isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    @Test
+    void rejectsTheFileOfAnotherShardBeforeAndAfterOpening() throws IOException {
+        TestShard shard = createShard(InputKind.CLUSTERS, 60, 5);
+        RowFile openedBefore = shard.openFile(shard.bytes);
+        byte[] other = createShard(InputKind.LATTICE, 60, 5).bytes;
+        assertThat(other).hasSameSizeAs(shard.bytes);
+        System.arraycopy(other, 0, shard.bytes, 0, other.length);
+        assertThatThrownBy(() -> shard.openFile(other)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> openedBefore.readRows(0, new long[1])).isInstanceOf(CorruptDataException.class);
+    }
+
+    private static TestShard createShard(InputKind kind, int subtreeRowCount, int dimension) throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Subtree> subtrees = new ArrayList<>();
+        RowBlock allRows = new RowBlock(dimension, 3 * subtreeRowCount);
+        while (subtrees.size() < 3) {
+            RowBlock rows = RowBlock.wrap(
+                    dimension, allRows.getRowCount(), kind.generateValues(random, subtreeRowCount, dimension));
+            int[] rowOrder = IntStream.range(0, subtreeRowCount)
+                    .map(row -> subtreeRowCount - 1 - row)
+                    .toArray();
+            RowBlock reversedRows = new RowBlock(dimension, subtreeRowCount);
+            reversedRows.addRows(rows, rowOrder, 0, subtreeRowCount);
+            subtrees.add(new Subtree(TreeNode.createLeaf(0, rows, 0, subtreeRowCount), reversedRows, rowOrder));
+            allRows.addRows(rows);
+        }
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        RowFileWriter.write(output, INSTANCE_ID, subtrees);
+        return new TestShard(
+                ShardWriter.write(OutputStream.nullOutputStream(), "index", subtrees), allRows, output.toByteArray());
+    }
+
+    private record TestShard(ShardSummary summary, RowBlock rows, byte[] bytes) {
+        RowFile openFile(byte[] content) throws IOException {
+            return RowFile.open(new ArrayByteSource(content), INSTANCE_ID, summary);
+        }
+
+        byte[] assembleFile(int batchRowCount) throws IOException {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            RowFileAssembler assembler = new RowFileAssembler(output, INSTANCE_ID, summary);
+            int[] rowIndexes = RowGroups.createRange(0, rows.getRowCount());
+            for (int row = 0; row < rowIndexes.length; row += batchRowCount) {
+                RowBlock batch = new RowBlock(rows.getDimension(), 0);
+                batch.addRows(rows, rowIndexes, row, Math.min(rowIndexes.length, row + batchRowCount));
+                assembler.addRows(batch);
+            }
+            assembler.finishFile();
+            return output.toByteArray();
+        }
+    }
+}
