@@ -53,7 +53,7 @@ public record ExecutionPlan(
         COPY,
         /**
          * Every replica pulls the rows and builds the same file. Rows cross the network and are built three
-         * times, but every replica can write a row file. Use it where queries must not slow down after a failure.
+         * times, but every replica has a row file. Use it where queries must not slow down after a failure.
          */
         BUILD_ON_EACH
     }

@@ -172,7 +172,7 @@ public final class NodeServer {
      * the compiler and the background warm-up, and answer almost nothing. See journal/query-speed.md.
      */
     private void warmUpSearchOfRestartedWorker(DirectoryDisk disk) throws IOException {
-        if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobKind.SHARD::matchesName)) {
+        if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobKind.INDEX::matchesName)) {
             LOGGER.info("{} holds shards, and compiles the search code before it listens", node.name());
             ShardSearcher.warmUp();
         }

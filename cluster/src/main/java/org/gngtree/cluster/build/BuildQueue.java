@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.publish.RowFilePlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.ProgressReporter;
@@ -137,11 +138,12 @@ public final class BuildQueue {
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */
     private Optional<String> findDiskShortage(Catalog catalog, Build build, DiskSpace space) {
         Build.Specification specification = build.specification();
-        long requiredBytes = BuildSizing.estimateDiskBytes(
-                specification.toTreeParameters(),
-                specification.rowCount(),
-                catalog.requireDataset(specification.dataset()).dimension(),
-                services.replicator.getPlacement(catalog).getReplicaCount());
+        int dimension = catalog.requireDataset(specification.dataset()).dimension();
+        int replicaCount = services.replicator.getPlacement(catalog).getReplicaCount();
+        long rowCount = specification.rowCount();
+        long requiredBytes =
+                BuildSizing.estimateDiskBytes(specification.toTreeParameters(), rowCount, dimension, replicaCount)
+                        + RowFilePlan.fromExecutionPlan(specification.plan()).estimateDiskBytes(rowCount, dimension);
         return space.getTotalBytes() >= requiredBytes
                 ? Optional.empty()
                 : Optional.of(

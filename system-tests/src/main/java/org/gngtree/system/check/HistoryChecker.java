@@ -17,7 +17,7 @@ import org.gngtree.system.history.Operation;
 
 /** Checks a history against every {@link Property}. */
 public final class HistoryChecker {
-    private static final Pattern VERSION_FILE = Pattern.compile("(\\d{1,18})-(shard|manifest)-.*");
+    private static final Pattern VERSION_FILE = Pattern.compile("(\\d{1,18})-(index|rows|shard|manifest)-.*");
 
     private HistoryChecker() {}
 

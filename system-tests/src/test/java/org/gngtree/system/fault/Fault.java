@@ -105,7 +105,7 @@ enum Fault {
         }
         Random random = new Random(1);
         for (Path file :
-                node.isCoordinator() ? disk.listRaftFiles() : disk.listBlobs("\\d+-(chunk|shard|manifest)-.*")) {
+                node.isCoordinator() ? disk.listRaftFiles() : disk.listBlobs("\\d+-(chunk|index|rows|manifest)-.*")) {
             // A log segment is preallocated, so only its beginning holds entries.
             long offset = random.nextLong(Math.clamp(file.toFile().length(), 1, node.isCoordinator() ? 4096 : 1 << 30));
             if (truncate) {

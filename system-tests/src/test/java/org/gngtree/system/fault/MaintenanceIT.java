@@ -52,7 +52,7 @@ class MaintenanceIT {
                 scenario.awaitWrites();
                 assertThat(added)
                         .allMatch(worker ->
-                                !worker.getDisk().listBlobs(".*-shard-.*").isEmpty());
+                                !worker.getDisk().listBlobs(".*-index-.*").isEmpty());
             });
             scenario.awaitRepair();
         });
@@ -102,7 +102,7 @@ class MaintenanceIT {
             scenario.allowDamagedFiles();
             // The workload's next builds must not retire the damaged version before it is rebuilt.
             cluster.sendAdminRequest("PUT", "/v1/datasets/history/retention?version_count=100");
-            String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0-.*";
+            String shard = scenario.getObserver().getLatestCommit().id() + "-index-0-.*";
             List<String> originalHashes = findHashes(cluster, shard);
             assertThat(originalHashes).hasSizeGreaterThanOrEqualTo(3);
             for (NodeProcess worker : cluster.getWorkers()) {

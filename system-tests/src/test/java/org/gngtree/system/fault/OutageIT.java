@@ -92,22 +92,25 @@ class OutageIT {
         Scenario.runScenario("workers_and_zone_down", scenario -> {
             ProcessCluster cluster = scenario.getCluster();
             List<NodeProcess> twoReplicas = findShardHolders(scenario).subList(0, 2);
-            String leaderZone = cluster.getLeader().getConfiguration().zone();
-            List<NodeProcess> zone = cluster.getNodes().stream()
-                    .filter(node -> node.getConfiguration().zone().equals(leaderZone))
-                    .toList();
-            for (List<NodeProcess> down : List.of(twoReplicas, zone)) {
-                scenario.requireQueries(down, () -> {
-                    NodeProcess.killProcesses(down);
-                    scenario.logEvent("killed " + down);
-                    assertThat(scenario.queryAllRows(
-                                            cluster.getNodesExcept(down).getLast())
-                                    .status())
-                            .isEqualTo(200);
-                    scenario.awaitWrites();
-                });
-                cluster.startNodes(down);
-                scenario.awaitRepair();
+            for (List<NodeProcess> down : List.of(twoReplicas, listZone(cluster, cluster.getLeader()))) {
+                killAndRecover(scenario, down);
+            }
+        });
+    }
+
+    /** The killed workers include a builder, so the other replicas of its shards must read from the input chunks. */
+    @Test
+    void servesQueriesWhenBuildersAreKilledAfterCommit() throws Exception {
+        Scenario.runScenario("builders_down", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            for (boolean killsZone : List.of(false, true)) {
+                scenario.awaitWrites();
+                String rowFiles = scenario.getObserver().getLatestCommit().id() + "-rows-.*";
+                List<NodeProcess> builders = cluster.getWorkers().stream()
+                        .filter(worker -> !worker.getDisk().listBlobs(rowFiles).isEmpty())
+                        .toList();
+                List<NodeProcess> down = killsZone ? listZone(cluster, builders.getFirst()) : builders.subList(0, 2);
+                killAndRecover(scenario, down);
             }
         });
     }
@@ -166,9 +169,31 @@ class OutageIT {
         });
     }
 
+    private static void killAndRecover(Scenario scenario, List<NodeProcess> down) throws Exception {
+        ProcessCluster cluster = scenario.getCluster();
+        scenario.requireQueries(down, () -> {
+            NodeProcess.killProcesses(down);
+            scenario.logEvent("killed " + down);
+            assertThat(scenario.queryAllRows(cluster.getNodesExcept(down).getLast())
+                            .status())
+                    .isEqualTo(200);
+            scenario.awaitWrites();
+        });
+        cluster.startNodes(down);
+        scenario.awaitRepair();
+    }
+
+    private static List<NodeProcess> listZone(ProcessCluster cluster, NodeProcess member) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.getConfiguration()
+                        .zone()
+                        .equals(member.getConfiguration().zone()))
+                .toList();
+    }
+
     /** Returns the workers that store the first shard of the latest committed build. */
     private static List<NodeProcess> findShardHolders(Scenario scenario) {
-        String shard = scenario.getObserver().getLatestCommit().id() + "-shard-0-.*";
+        String shard = scenario.getObserver().getLatestCommit().id() + "-index-0-.*";
         return scenario.getCluster().getWorkers().stream()
                 .filter(worker -> !worker.getDisk().listBlobs(shard).isEmpty())
                 .toList();

@@ -158,7 +158,7 @@ final class Scenario {
             case SCAN -> observer.awaitSuccess(OperationType.SUBMIT_BUILD);
             case TRAIN -> awaitNextBuildFile("checkpoint-1");
             case PARTITION -> awaitNextBuildFile("checkpoint-2");
-            case SHARDS -> awaitNextBuildFile("shard-");
+            case SHARDS -> awaitNextBuildFile("index-");
             case COMMIT -> awaitNextBuildFile("manifest-");
             case ACTIVATE -> awaitPublication();
         }

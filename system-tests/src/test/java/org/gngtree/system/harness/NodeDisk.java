@@ -67,10 +67,10 @@ public final class NodeDisk {
                 .toList();
     }
 
-    /** Hashes the shards and manifests, except those that still have the damage that this object did. */
+    /** Hashes the index files, row files and manifests, except those that still have the damage that this object did. */
     public Map<String, String> hashVersionFiles() throws IOException {
         Map<String, String> hashes = new TreeMap<>();
-        for (Path file : listBlobs("\\d+-(shard|manifest)-.*")) {
+        for (Path file : listBlobs("\\d+-(index|rows|manifest)-.*")) {
             computeHash(file)
                     .filter(hash -> !hash.equals(damagedHashes.get(file)))
                     .ifPresent(hash -> hashes.put(file.getFileName().toString(), hash));

@@ -24,16 +24,16 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.shuffle.RowSegments;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one shard on a worker: pulls its rows, builds its subtrees, writes the file and replicates it. */
+/** Builds one shard on a worker: pulls its rows, builds its subtrees, writes its files and replicates the index file. */
 public final class ShardBuilder {
     private final NodeContext node;
     private final BlobStore store;
@@ -111,9 +111,9 @@ public final class ShardBuilder {
         BuildJob job = request.job();
         workspace.getValues().getLevels(job, request.levelCount());
         workspace.getValues().getShardMap(job);
-        String name = job.key().getShardName(request.shardIndex());
+        String name = job.key().getIndexName(request.shardIndex());
         long rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
-        long expectedBytes = BuildSizing.estimateShardBytes(
+        long expectedBytes = BuildSizing.estimateIndexBytes(
                 workspace.getInput().parameters(),
                 rowCount,
                 workspace.getInput().dimension());
@@ -123,15 +123,21 @@ public final class ShardBuilder {
                     request,
                     "Write",
                     () -> file.writeContents(
-                            Scheduler.WorkClass.BACKGROUND, output -> ShardWriter.write(output, name, subtrees)));
+                            Scheduler.WorkClass.BACKGROUND, output -> IndexWriter.write(output, name, subtrees)));
             Blob expectedBlob = request.expectedBlob();
             if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
-                throw new IllegalStateException("the rebuilt shard " + name + " differs from the original");
+                throw new IllegalStateException("the rebuilt index file " + name + " differs from the original");
             }
             if (expectedBlob == null) {
                 versionLoader.markBuiltShard(name);
             }
-            return new ShardResult(recordStep(request, "Sync", () -> file.commitAs(name)), summary.toBytes());
+            Blob blob = recordStep(request, "Sync", () -> file.commitAs(name));
+            recordStep(request, "Write rows of", () -> {
+                RowFilePlan.fromExecutionPlan(workspace.getInput().plan())
+                        .storeRows(store, job.key().getRowsName(request.shardIndex()), subtrees);
+                return true;
+            });
+            return new ShardResult(blob, summary.toBytes());
         }
     }
 

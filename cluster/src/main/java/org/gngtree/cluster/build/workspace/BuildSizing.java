@@ -13,6 +13,8 @@ public final class BuildSizing {
     /** The id, the checksum and the tree node id or leaf index that accompany a row. */
     private static final int ROW_OVERHEAD_BYTES = 16;
 
+    private static final int CODE_BITS_PER_VALUE = 6;
+
     private BuildSizing() {}
 
     /**
@@ -39,18 +41,19 @@ public final class BuildSizing {
         return rowCount * (Long.BYTES + (long) dimension * Float.BYTES);
     }
 
-    /** Returns an upper bound of the size of rows in the shuffle, or in a shard without its tree. */
+    /** Returns an upper bound of the size of rows in the shuffle. */
     public static long estimateEncodedBytes(long rowCount, int dimension) {
-        return rowCount * (dimension * Float.BYTES + Math.ceilDiv(dimension, 2) + ROW_OVERHEAD_BYTES);
+        return rowCount * (dimension * Float.BYTES + ROW_OVERHEAD_BYTES);
     }
 
-    public static long estimateShardBytes(TreeParameters parameters, long rowCount, int dimension) {
-        return estimateEncodedBytes(rowCount, dimension) + rowCount * parameters.estimateTreeBytesPerRow(dimension);
+    public static long estimateIndexBytes(TreeParameters parameters, long rowCount, int dimension) {
+        int codeBytes = Math.ceilDiv(CODE_BITS_PER_VALUE * dimension, Byte.SIZE);
+        return rowCount * (codeBytes + ROW_OVERHEAD_BYTES + parameters.estimateTreeBytesPerRow(dimension));
     }
 
-    /** Returns the disk space that a build needs in the whole cluster: the replicas and the shuffle files. */
+    /** Returns the disk space that a build needs in the whole cluster for its index files and its shuffle files. */
     public static long estimateDiskBytes(TreeParameters parameters, long rowCount, int dimension, int replicaCount) {
-        return estimateShardBytes(parameters, rowCount, dimension) * replicaCount
+        return estimateIndexBytes(parameters, rowCount, dimension) * replicaCount
                 + estimateEncodedBytes(rowCount, dimension);
     }
 
