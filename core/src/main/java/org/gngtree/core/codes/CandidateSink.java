@@ -1,0 +1,13 @@
+package org.gngtree.core.codes;
+
+/** Receives the rows that {@link SegmentScanner} cannot exclude for one probe. */
+public interface CandidateSink {
+    /** Returns the largest squared distance of interest. It may be infinite and may shrink. A box probe ignores it. */
+    double getLimit();
+
+    /**
+     * Receives a row whose reference squared distance is between the bounds, inclusive. For a box, {@code lowerBound} is 0,
+     * and {@code upperBound} is 0 if the row is certainly inside and infinite otherwise.
+     */
+    void offerRow(int rowInSegment, double lowerBound, double upperBound);
+}

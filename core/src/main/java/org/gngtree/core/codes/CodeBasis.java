@@ -1,0 +1,114 @@
+package org.gngtree.core.codes;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.gngtree.core.data.RowBlock;
+
+/**
+ * A block-diagonal orthogonal matrix. It rotates each group of 64 consecutive axes onto the group's principal directions, by
+ * descending variance, so its size and the cost of a rotation are linear in the dimension. Immutable.
+ */
+public final class CodeBasis {
+    static final int GROUP_AXIS_COUNT = 64;
+    /** Bounds the Frobenius norm of {@code M * transpose(M) - I} in each group. */
+    private static final double MAX_ORTHOGONALITY_ERROR = 0x1p-16;
+
+    final int dimension;
+    /** Element {@code 64 * axis + output} is the weight of an input axis in an output axis of its group. Unused ones are 0. */
+    final float[] weights;
+
+    CodeBasis(int dimension, float[] weights) {
+        this.dimension = dimension;
+        this.weights = weights;
+        for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
+            checkOrthogonality(firstAxis, getGroupEnd(firstAxis));
+        }
+    }
+
+    /** Trains on at most 2,048 evenly spaced rows of {@code sample}, which may be empty. Any basis gives valid bounds. */
+    public static CodeBasis trainBasis(RowBlock sample) {
+        return BasisTrainer.trainBasis(sample);
+    }
+
+    /** Writes the int32 dimension and 64 float32 weights per axis, little-endian. */
+    public byte[] toBytes() {
+        ByteBuffer buffer = ByteBuffer.allocate(getSerializedSize(dimension)).order(ByteOrder.LITTLE_ENDIAN);
+        buffer.putInt(dimension).asFloatBuffer().put(weights);
+        return buffer.array();
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code bytes} is not a serialized basis */
+    public static CodeBasis fromBytes(byte[] bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        int dimension = bytes.length < Integer.BYTES ? 0 : buffer.getInt();
+        if (dimension < 1 || dimension > RowBlock.MAX_DIMENSION || bytes.length != getSerializedSize(dimension)) {
+            throw new IllegalArgumentException(
+                    "a code basis of " + bytes.length + " bytes cannot have dimension " + dimension);
+        }
+        float[] weights = new float[dimension * GROUP_AXIS_COUNT];
+        buffer.asFloatBuffer().get(weights);
+        return new CodeBasis(dimension, weights);
+    }
+
+    public int getDimension() {
+        return dimension;
+    }
+
+    public long getMemoryBytes() {
+        return getSerializedSize(dimension);
+    }
+
+    int getGroupEnd(int firstAxis) {
+        return Math.min(dimension, firstAxis + GROUP_AXIS_COUNT);
+    }
+
+    void checkDimension(int actualDimension) {
+        if (actualDimension != dimension) {
+            throw new IllegalArgumentException(
+                    "dimension must equal the code basis' " + dimension + ", got " + actualDimension);
+        }
+    }
+
+    /** Returns the rotated {@code vector}, padded with zeros to whole groups. */
+    float[] rotateVector(float[] vector) {
+        float[] rotated = new float[padDimension(dimension)];
+        for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
+            ScanKernels.SELECTED.rotateVector(weights, vector, firstAxis, getGroupEnd(firstAxis), rotated);
+        }
+        return rotated;
+    }
+
+    /** Rounds {@code dimension} up to whole groups. */
+    static int padDimension(int dimension) {
+        return Math.ceilDiv(dimension, GROUP_AXIS_COUNT) * GROUP_AXIS_COUNT;
+    }
+
+    private static int getSerializedSize(int dimension) {
+        return Integer.BYTES + dimension * GROUP_AXIS_COUNT * Float.BYTES;
+    }
+
+    private void checkOrthogonality(int firstAxis, int endAxis) {
+        double squaredError = 0;
+        for (int first = firstAxis; first < endAxis; first++) {
+            for (int second = firstAxis; second <= first; second++) {
+                double product = multiplyAxes(first, second);
+                squaredError += first == second ? (product - 1) * (product - 1) : 2 * product * product;
+            }
+            for (int output = endAxis - firstAxis; output < GROUP_AXIS_COUNT; output++) {
+                squaredError += weights[first * GROUP_AXIS_COUNT + output] == 0 ? 0 : 1;
+            }
+        }
+        if (!(Math.sqrt(squaredError) <= MAX_ORTHOGONALITY_ERROR)) {
+            throw new IllegalArgumentException("the code basis is not orthogonal from axis " + firstAxis + ": error "
+                    + Math.sqrt(squaredError) + " exceeds " + MAX_ORTHOGONALITY_ERROR);
+        }
+    }
+
+    private double multiplyAxes(int first, int second) {
+        double sum = 0;
+        for (int output = 0; output < GROUP_AXIS_COUNT; output++) {
+            sum += (double) weights[first * GROUP_AXIS_COUNT + output] * weights[second * GROUP_AXIS_COUNT + output];
+        }
+        return sum;
+    }
+}

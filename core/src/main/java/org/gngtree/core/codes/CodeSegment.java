@@ -1,0 +1,189 @@
+package org.gngtree.core.codes;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.core.data.RowBlock;
+
+/**
+ * The codes of up to 32,768 consecutive rows: 6 bits per rotated axis, a byte per row that bounds its distance from its decoded
+ * point, and a bounding box per block. At 64 dimensions that is 49.5 bytes per row. Immutable once encoded.
+ *
+ * <p>A block has 64 rows, a tile 16 blocks, and a stage 16 axes. A column holds one axis of one block, with a code in the low 6
+ * bits of each byte. Every fourth stage is packed: it has no columns, and its codes occupy the high 2 bits of the three stages
+ * before it, least significant bits first. The last block is filled with copies of the last row.
+ */
+public final class CodeSegment {
+    public static final int MAX_ROW_COUNT = 32_768;
+
+    static final int BLOCK_ROW_COUNT = 64;
+    static final int TILE_BLOCK_COUNT = 16;
+    static final int TILE_ROW_COUNT = TILE_BLOCK_COUNT * BLOCK_ROW_COUNT;
+    static final int STAGE_AXIS_COUNT = 16;
+    static final int GROUP_STAGE_COUNT = CodeBasis.GROUP_AXIS_COUNT / STAGE_AXIS_COUNT;
+    static final int FULL_BLOCK_SIZE = STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
+
+    /** An error byte is a float with 4 exponent and 4 mantissa bits, from 2^-13. */
+    private static final int ERROR_SHIFT = 19;
+
+    private static final int ERROR_BASE = Float.floatToRawIntBits(0x1p-13f) >> ERROR_SHIFT;
+    private static final int INFINITE_ERROR = 255;
+    private static final int HEADER_SIZE = 2 * Integer.BYTES;
+    private static final int ARRAY_OVERHEAD_BYTES = 24;
+
+    final CodeBasis basis;
+    final Normalization normalization;
+    final CodeGrid grid;
+    final int blockCount;
+    final int stageCount;
+    /** By tile and stage: the columns of each block, padded so that a kernel can read 16 columns of the last. */
+    final byte[][][] columns;
+    /** For each axis of stage 0: the lowest cell of every block, then the highest. Padded by one vector. */
+    final byte[] boxes;
+
+    private final byte[] errors;
+
+    /** The serialized prefix of an array. */
+    private record Section(byte[] bytes, int size) {}
+
+    CodeSegment(CodeBasis basis, Normalization normalization, int rowCount) {
+        this.basis = basis;
+        this.normalization = normalization;
+        grid = CodeGrid.createEmpty(basis.dimension);
+        blockCount = Math.ceilDiv(rowCount, BLOCK_ROW_COUNT);
+        stageCount = Math.ceilDiv(basis.dimension, STAGE_AXIS_COUNT);
+        errors = new byte[rowCount];
+        boxes = new byte[2 * getAxisCount(0) * blockCount + BLOCK_ROW_COUNT];
+        columns = new byte[Math.ceilDiv(blockCount, TILE_BLOCK_COUNT)][stageCount][];
+        for (int tile = 0; tile < columns.length; tile++) {
+            int lastBlock = getBlockCount(tile) - 1;
+            Arrays.setAll(
+                    columns[tile],
+                    stage -> new byte[isPacked(stage) ? 0 : lastBlock * getBlockSize(stage) + FULL_BLOCK_SIZE]);
+        }
+    }
+
+    /** Encodes 1 to {@link #MAX_ROW_COUNT} rows. The result has the same bytes on every machine. */
+    public static CodeSegment encodeRows(CodeBasis basis, RowBlock rows) {
+        basis.checkDimension(rows.getDimension());
+        checkRowCount(rows.getRowCount());
+        return SegmentEncoder.encodeRows(basis, rows);
+    }
+
+    /**
+     * Writes, little-endian: the int32 row count; the int32 exponent of the scale; the float32 centre, step and curvature of each
+     * axis; the error bytes; the boxes; and the columns by tile, stage, block and axis.
+     */
+    public byte[] toBytes() {
+        ByteBuffer buffer = ByteBuffer.allocate(getSerializedSize()).order(ByteOrder.LITTLE_ENDIAN);
+        buffer.putInt(getRowCount()).putInt(Math.getExponent(normalization.scale()));
+        for (int axis = 0; axis < basis.dimension; axis++) {
+            buffer.putFloat(normalization.centre()[axis])
+                    .putFloat(grid.steps()[axis])
+                    .putFloat(grid.curvatures()[axis]);
+        }
+        listSections().forEach(section -> buffer.put(section.bytes(), 0, section.size()));
+        return buffer.array();
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code bytes} is not a serialized segment with the dimension of {@code basis} */
+    public static CodeSegment fromBytes(CodeBasis basis, byte[] bytes) {
+        if (bytes.length < HEADER_SIZE) {
+            throw new IllegalArgumentException("a code segment of " + bytes.length + " bytes has no header");
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        int rowCount = buffer.getInt();
+        int exponent = buffer.getInt();
+        checkRowCount(rowCount);
+        if (Math.abs((long) exponent) > Normalization.MAX_SCALE_EXPONENT) {
+            throw new IllegalArgumentException("a code segment cannot have scale exponent " + exponent);
+        }
+        float[] centre = new float[basis.dimension];
+        CodeSegment segment = new CodeSegment(basis, new Normalization(centre, Math.scalb(1.0, exponent)), rowCount);
+        if (bytes.length != segment.getSerializedSize()) {
+            throw new IllegalArgumentException("a code segment of " + rowCount + " rows must have "
+                    + segment.getSerializedSize() + " bytes, got " + bytes.length);
+        }
+        for (int axis = 0; axis < basis.dimension; axis++) {
+            centre[axis] = buffer.getFloat();
+            segment.grid.steps()[axis] = buffer.getFloat();
+            segment.grid.curvatures()[axis] = buffer.getFloat();
+            if (!Float.isFinite(centre[axis]) || !segment.grid.isValid(axis)) {
+                throw new IllegalArgumentException("a code segment has an invalid centre or grid on axis " + axis);
+            }
+        }
+        segment.listSections().forEach(section -> buffer.get(section.bytes(), 0, section.size()));
+        return segment;
+    }
+
+    public int getRowCount() {
+        return errors.length;
+    }
+
+    public long getMemoryBytes() {
+        return 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES)
+                + (long) ARRAY_OVERHEAD_BYTES * (columns.length + 1) * (stageCount + 1)
+                + listSections().stream()
+                        .mapToLong(section -> section.bytes().length)
+                        .sum();
+    }
+
+    static boolean isPacked(int stage) {
+        return stage % GROUP_STAGE_COUNT == GROUP_STAGE_COUNT - 1;
+    }
+
+    int getAxisCount(int stage) {
+        return Math.min(STAGE_AXIS_COUNT, basis.dimension - stage * STAGE_AXIS_COUNT);
+    }
+
+    /** Returns the distance in bytes between the blocks of a stage; for a packed stage, after unpacking. */
+    int getBlockSize(int stage) {
+        return isPacked(stage) ? FULL_BLOCK_SIZE : getAxisCount(stage) * BLOCK_ROW_COUNT;
+    }
+
+    /** Returns an upper bound, possibly infinite, of the computed distance between a rotated row and its decoded point. */
+    float getError(int row) {
+        int code = Byte.toUnsignedInt(errors[row]);
+        return code == INFINITE_ERROR
+                ? Float.POSITIVE_INFINITY
+                : Float.intBitsToFloat((code + ERROR_BASE) << ERROR_SHIFT);
+    }
+
+    void setError(int row, float error) {
+        int code = (Float.floatToRawIntBits(error) >> ERROR_SHIFT) + 1 - ERROR_BASE;
+        errors[row] = (byte) Math.min(Math.max(code, 0), INFINITE_ERROR);
+    }
+
+    private int getBlockCount(int tile) {
+        return Math.min(TILE_BLOCK_COUNT, blockCount - tile * TILE_BLOCK_COUNT);
+    }
+
+    private List<Section> listSections() {
+        List<Section> sections = new ArrayList<>();
+        sections.add(new Section(errors, errors.length));
+        sections.add(new Section(boxes, boxes.length - BLOCK_ROW_COUNT));
+        for (int tile = 0; tile < columns.length; tile++) {
+            for (int stage = 0; stage < stageCount; stage++) {
+                if (!isPacked(stage)) {
+                    sections.add(new Section(columns[tile][stage], getBlockCount(tile) * getBlockSize(stage)));
+                }
+            }
+        }
+        return sections;
+    }
+
+    private int getSerializedSize() {
+        return HEADER_SIZE
+                + 3 * Float.BYTES * basis.dimension
+                + listSections().stream().mapToInt(Section::size).sum();
+    }
+
+    private static void checkRowCount(int rowCount) {
+        if (rowCount < 1 || rowCount > MAX_ROW_COUNT) {
+            throw new IllegalArgumentException(
+                    "the row count of a code segment must be 1 to " + MAX_ROW_COUNT + ", got " + rowCount);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.gngtree.core.codes;
+
+import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
+import static org.gngtree.core.codes.TileReader.BLOCK_SLICE_COUNT;
+import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
+
+/** One probe's pass over one segment: a {@link TableFilter} for a ball, and then a test of each remaining row's decoded point. */
+abstract sealed class ProbeScan permits VectorScan, BoxScan {
+    final TileReader tile;
+    final CandidateSink sink;
+    final TableFilter filter;
+
+    ProbeScan(TileReader tile, CandidateSink sink, float[] normalizedCentre) {
+        this.tile = tile;
+        this.sink = sink;
+        filter = new TableFilter(tile.segment, normalizedCentre);
+    }
+
+    /** Returns the normalized radius of a ball that contains every row of interest. */
+    abstract double getRadius();
+
+    /** Tests the rows in the mask {@code rows} of a block, and offers those that pass. */
+    abstract void offerRows(int blockInTile, long rows);
+
+    /** Scans a non-empty range of rows, counted from the start of the current tile. */
+    final void scanTile(int firstRow, int endRow) {
+        long slices = TileReader.maskRange(firstRow / SLICE_ROW_COUNT, Math.ceilDiv(endRow, SLICE_ROW_COUNT));
+        while (slices != 0) {
+            double radius = getRadius();
+            // Without a limit every row is decoded, so the scan asks for the limit again after each block.
+            long selected = radius == Double.POSITIVE_INFINITY
+                    ? slices & TileReader.getSlicesOfBlock(findFirstBlock(slices))
+                    : slices;
+            offerSlices(filter.filterSlices(tile, selected, radius), firstRow, endRow);
+            slices &= ~selected;
+        }
+    }
+
+    private void offerSlices(long slices, int firstRow, int endRow) {
+        for (long remaining = slices; remaining != 0; ) {
+            int block = findFirstBlock(remaining);
+            long rows = 0;
+            for (; findFirstBlock(remaining) == block; remaining &= remaining - 1) {
+                int row = Long.numberOfTrailingZeros(remaining) * SLICE_ROW_COUNT;
+                rows |= ScanKernels.SELECTED.selectSums(tile.sums, row, ScanKernels.MAX_SUM - 1)
+                        << (row % BLOCK_ROW_COUNT);
+            }
+            offerRows(
+                    block,
+                    rows & TileReader.maskRange(firstRow - block * BLOCK_ROW_COUNT, endRow - block * BLOCK_ROW_COUNT));
+        }
+    }
+
+    private static int findFirstBlock(long slices) {
+        return Long.numberOfTrailingZeros(slices) / BLOCK_SLICE_COUNT;
+    }
+}

@@ -1,0 +1,75 @@
+package org.gngtree.core.codes;
+
+import static org.gngtree.core.codes.CodeSegment.TILE_ROW_COUNT;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Scans a segment for many probes in one pass: all of them filter a tile of 1,024 rows while it is in the cache. Thread-safe.
+ *
+ * <p>Rounding margins, in normalized units, for a probe of norm {@code n} at distance {@code d} from a row: normalizing and rotating
+ * a point in float32 displaces it by at most 1.01 * 2^-15 of its norm, and the basis changes lengths by at most 2^-16, so the distance
+ * between the rotated points is within 1.01 * 2^-14 * (n + d) of {@code d}. A float32 norm over 2,048 axes has a relative error of at most 1.01 *
+ * 2^-14, and underflow adds less than 2^-68. Every bound is widened by 2^-12 * (n + d) + 2^-60. Clamping only shortens
+ * distances, so it preserves lower bounds; a clamped row or probe gets an infinite upper bound. journal/codes.md has the proof.
+ */
+public final class SegmentScanner {
+    /** Limits the probes of one pass, so that their tables stay in the L2 cache. */
+    private static final int MAX_TABLE_BYTES = 512 << 10;
+
+    private SegmentScanner() {}
+
+    /**
+     * Offers to each sink, once and in ascending order, every row from {@code firstRow} below {@code endRow} that is within its
+     * limit of the probe with the same index, or inside that probe's box. It may offer other rows of the range too. Each call
+     * fills new tables, which costs about as much per probe as scanning a few thousand rows.
+     */
+    public static void scanRows(
+            CodeSegment segment,
+            int firstRow,
+            int endRow,
+            List<CodeProbe> probes,
+            List<? extends CandidateSink> sinks) {
+        Objects.checkFromToIndex(firstRow, endRow, segment.getRowCount());
+        if (probes.size() != sinks.size()) {
+            throw new IllegalArgumentException("got " + probes.size() + " probes but " + sinks.size() + " sinks");
+        }
+        if (firstRow == endRow) {
+            return;
+        }
+        TileReader tile = new TileReader(segment);
+        int maxProbeCount =
+                MAX_TABLE_BYTES / (segment.stageCount * CodeSegment.STAGE_AXIS_COUNT * TileReader.SLICE_ROW_COUNT);
+        for (int start = 0; start < probes.size(); start += maxProbeCount) {
+            ProbeScan[] scans = new ProbeScan[Math.min(maxProbeCount, probes.size() - start)];
+            for (int index = 0; index < scans.length; index++) {
+                scans[index] = createScan(tile, probes.get(start + index), sinks.get(start + index));
+            }
+            scanTiles(tile, firstRow, endRow, scans);
+        }
+    }
+
+    private static ProbeScan createScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
+        tile.segment.basis.checkDimension(probe.basis.dimension);
+        Normalization normalization = tile.segment.normalization;
+        return probe.isBox
+                ? new BoxScan(
+                        tile,
+                        sink,
+                        normalization.normalizeVector(probe.lower),
+                        normalization.normalizeVector(probe.upper))
+                : new VectorScan(tile, sink, probe.lower);
+    }
+
+    private static void scanTiles(TileReader tile, int firstRow, int endRow, ProbeScan[] scans) {
+        for (int index = firstRow / TILE_ROW_COUNT; index * TILE_ROW_COUNT < endRow; index++) {
+            tile.selectTile(index);
+            int start = Math.max(0, firstRow - tile.getFirstRow());
+            int end = Math.min(TILE_ROW_COUNT, endRow - tile.getFirstRow());
+            for (ProbeScan scan : scans) {
+                scan.scanTile(start, end);
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package org.gngtree.core.codes;
+
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.SUADD;
+import static jdk.incubator.vector.VectorOperators.ULE;
+import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
+import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
+import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
+import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
+import static org.gngtree.core.kernel.PreferredSpecies.INTS;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * The scan kernels on the Vector API, for vectors of 128 to 512 bits. {@code selectFrom} takes its indexes modulo the lane count.
+ * x86 has no byte shift, so shifts work on int lanes.
+ */
+final class SimdScanKernels implements ScanKernels {
+    private static final int BYTE_COUNT = BYTES.length();
+    private static final int FLOAT_COUNT = FLOATS.length();
+    private static final TableEdges EDGES = TableEdges.computeEdges(BYTE_COUNT);
+    /** The bits of a gap whose square rounds down to {@link #MAX_SUM}. */
+    private static final int MAX_GAP_BITS = Float.floatToRawIntBits(15.98f);
+    /** The number of low bits of a cell index that a table does not resolve. */
+    private static final int CELL_SHIFT = Integer.numberOfTrailingZeros(CodeGrid.CELL_COUNT / BYTE_COUNT);
+
+    private static final byte[] ENTRY_OF_SHIFTED_CELL = new byte[BYTE_COUNT];
+
+    static {
+        for (int index = 0; index < BYTE_COUNT; index++) {
+            ENTRY_OF_SHIFTED_CELL[index] = (byte) CodeGrid.encodeCell(index << CELL_SHIFT);
+        }
+    }
+
+    @Override
+    public int getSliceRowCount() {
+        return BYTE_COUNT;
+    }
+
+    @Override
+    public void rotateVector(float[] weights, float[] vector, int firstAxis, int endAxis, float[] rotated) {
+        for (int output = 0; output < endAxis - firstAxis; output += 2 * FLOAT_COUNT) {
+            FloatVector low = FloatVector.zero(FLOATS);
+            FloatVector high = low;
+            for (int axis = firstAxis; axis < endAxis; axis++) {
+                FloatVector value = FloatVector.broadcast(FLOATS, vector[axis]);
+                int offset = axis * GROUP_AXIS_COUNT + output;
+                low = value.fma(FloatVector.fromArray(FLOATS, weights, offset), low);
+                high = value.fma(FloatVector.fromArray(FLOATS, weights, offset + FLOAT_COUNT), high);
+            }
+            low.intoArray(rotated, firstAxis + output);
+            high.intoArray(rotated, firstAxis + output + FLOAT_COUNT);
+        }
+    }
+
+    @Override
+    public void fillTable(CodeGrid grid, int axis, float coordinate, float scale, byte[] tables, int offset) {
+        FloatVector step = FloatVector.broadcast(FLOATS, grid.steps()[axis] * scale);
+        FloatVector curvature = FloatVector.broadcast(FLOATS, grid.curvatures()[axis] * scale);
+        FloatVector origin = FloatVector.broadcast(FLOATS, -coordinate * scale);
+        IntVector words = IntVector.zero(INTS);
+        for (int index = BYTE_COUNT - FLOAT_COUNT; index >= 0; index -= FLOAT_COUNT) {
+            FloatVector lower = step.fma(
+                    FloatVector.fromArray(FLOATS, EDGES.lower(), index),
+                    curvature.fma(FloatVector.fromArray(FLOATS, EDGES.lowerSquares(), index), origin));
+            FloatVector upper = step.fma(
+                    FloatVector.fromArray(FLOATS, EDGES.upper(), index),
+                    curvature.fma(FloatVector.fromArray(FLOATS, EDGES.upperSquares(), index), origin));
+            FloatVector gap = lower.reinterpretAsInts()
+                    .max(upper.neg().reinterpretAsInts())
+                    .max(0)
+                    .min(MAX_GAP_BITS)
+                    .reinterpretAsFloats();
+            IntVector entries =
+                    gap.mul(gap).sub(0.5f).add(SimdBlockKernels.ROUNDING_BIAS).reinterpretAsInts();
+            words = words.lanewise(LSHL, Byte.SIZE).or(entries.and(MAX_SUM));
+        }
+        words.reinterpretAsBytes().intoArray(tables, offset);
+    }
+
+    @Override
+    public void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, byte[] sums) {
+        ByteVector entryOfCell = ByteVector.fromArray(BYTES, ENTRY_OF_SHIFTED_CELL, 0);
+        ByteVector sum = ByteVector.zero(BYTES);
+        for (int axis = 0; axis < probeCells.length; axis++) {
+            int offset = 2 * axis * segment.blockCount + firstBlock;
+            ByteVector entries = ByteVector.broadcast(BYTES, probeCells[axis])
+                    .max(ByteVector.fromArray(BYTES, segment.boxes, offset))
+                    .min(ByteVector.fromArray(BYTES, segment.boxes, offset + segment.blockCount))
+                    .reinterpretAsInts()
+                    .lanewise(LSHR, CELL_SHIFT)
+                    .reinterpretAsBytes()
+                    .selectFrom(entryOfCell)
+                    .selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT));
+            sum = sum.lanewise(SUADD, entries);
+        }
+        sum.intoArray(sums, 0);
+    }
+
+    @Override
+    public long scanStage(byte[] codes, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
+        // The lookups are unrolled so that the tables stay in registers.
+        ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0);
+        ByteVector table1 = ByteVector.fromArray(BYTES, tables, BYTE_COUNT);
+        ByteVector table2 = ByteVector.fromArray(BYTES, tables, 2 * BYTE_COUNT);
+        ByteVector table3 = ByteVector.fromArray(BYTES, tables, 3 * BYTE_COUNT);
+        ByteVector table4 = ByteVector.fromArray(BYTES, tables, 4 * BYTE_COUNT);
+        ByteVector table5 = ByteVector.fromArray(BYTES, tables, 5 * BYTE_COUNT);
+        ByteVector table6 = ByteVector.fromArray(BYTES, tables, 6 * BYTE_COUNT);
+        ByteVector table7 = ByteVector.fromArray(BYTES, tables, 7 * BYTE_COUNT);
+        ByteVector table8 = ByteVector.fromArray(BYTES, tables, 8 * BYTE_COUNT);
+        ByteVector table9 = ByteVector.fromArray(BYTES, tables, 9 * BYTE_COUNT);
+        ByteVector table10 = ByteVector.fromArray(BYTES, tables, 10 * BYTE_COUNT);
+        ByteVector table11 = ByteVector.fromArray(BYTES, tables, 11 * BYTE_COUNT);
+        ByteVector table12 = ByteVector.fromArray(BYTES, tables, 12 * BYTE_COUNT);
+        ByteVector table13 = ByteVector.fromArray(BYTES, tables, 13 * BYTE_COUNT);
+        ByteVector table14 = ByteVector.fromArray(BYTES, tables, 14 * BYTE_COUNT);
+        ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * BYTE_COUNT);
+        ByteVector shiftMask = ByteVector.broadcast(BYTES, (byte) (MAX_SUM >> shift));
+        long survivors = 0;
+        for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
+            int slice = Long.numberOfTrailingZeros(remaining);
+            int row = slice * BYTE_COUNT;
+            int offset = (row >>> 6) * blockSize + (row & (BLOCK_ROW_COUNT - 1));
+            ByteVector even = loadColumn(codes, offset, 0).selectFrom(table0);
+            ByteVector odd = loadColumn(codes, offset, 1).selectFrom(table1);
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 2).selectFrom(table2));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 3).selectFrom(table3));
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 4).selectFrom(table4));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 5).selectFrom(table5));
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 6).selectFrom(table6));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 7).selectFrom(table7));
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 8).selectFrom(table8));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 9).selectFrom(table9));
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 10).selectFrom(table10));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 11).selectFrom(table11));
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 12).selectFrom(table12));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 13).selectFrom(table13));
+            even = even.lanewise(SUADD, loadColumn(codes, offset, 14).selectFrom(table14));
+            odd = odd.lanewise(SUADD, loadColumn(codes, offset, 15).selectFrom(table15));
+            ByteVector sum = even.lanewise(SUADD, odd)
+                    .reinterpretAsInts()
+                    .lanewise(LSHR, shift)
+                    .reinterpretAsBytes()
+                    .and(shiftMask)
+                    .lanewise(SUADD, ByteVector.fromArray(BYTES, sums, row));
+            sum.intoArray(sums, row);
+            long rows = sum.compare(NE, (byte) MAX_SUM).toLong();
+            // The sign bit tells whether any row is left. A branch here would be unpredictable.
+            survivors |= (rows | -rows) >>> (Long.SIZE - 1) << slice;
+        }
+        return survivors;
+    }
+
+    private static ByteVector loadColumn(byte[] codes, int offset, int column) {
+        return ByteVector.fromArray(BYTES, codes, offset + column * BLOCK_ROW_COUNT);
+    }
+
+    @Override
+    public long selectSums(byte[] sums, int offset, int threshold) {
+        return ByteVector.fromArray(BYTES, sums, offset)
+                .compare(ULE, (byte) threshold)
+                .toLong();
+    }
+
+    @Override
+    public void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes) {
+        IntVector mask = IntVector.broadcast(INTS, (int) PackedStage.HIGH_BITS);
+        byte[] lowParts = stages[stage - 3];
+        byte[] middleParts = stages[stage - 2];
+        byte[] highParts = stages[stage - 1];
+        for (int index = offset; index < offset + CodeSegment.FULL_BLOCK_SIZE; index += BYTE_COUNT) {
+            IntVector low = ByteVector.fromArray(BYTES, lowParts, index).reinterpretAsInts();
+            IntVector middle = ByteVector.fromArray(BYTES, middleParts, index).reinterpretAsInts();
+            IntVector high = ByteVector.fromArray(BYTES, highParts, index).reinterpretAsInts();
+            low.and(mask)
+                    .lanewise(LSHR, 6)
+                    .or(middle.and(mask).lanewise(LSHR, 4))
+                    .or(high.and(mask).lanewise(LSHR, 2))
+                    .reinterpretAsBytes()
+                    .intoArray(codes, index);
+        }
+    }
+
+    @Override
+    public float decodeAndMeasure(CodeGrid grid, float[] row, float[] point) {
+        FloatVector sums = FloatVector.zero(FLOATS);
+        for (int axis = 0; axis < row.length; axis += FLOAT_COUNT) {
+            FloatVector position = FloatVector.fromArray(FLOATS, row, axis);
+            FloatVector coordinate = position.abs()
+                    .fma(
+                            FloatVector.fromArray(FLOATS, grid.curvatures(), axis),
+                            FloatVector.fromArray(FLOATS, grid.steps(), axis))
+                    .mul(position);
+            coordinate.intoArray(row, axis);
+            FloatVector difference = coordinate.sub(FloatVector.fromArray(FLOATS, point, axis));
+            sums = difference.fma(difference, sums);
+        }
+        return sums.reduceLanes(VectorOperators.ADD);
+    }
+
+    @Override
+    public float restoreCoordinate(float[] weights, int axis, float[] row) {
+        int firstAxis = axis - axis % GROUP_AXIS_COUNT;
+        FloatVector sums = FloatVector.zero(FLOATS);
+        for (int output = 0; output < GROUP_AXIS_COUNT; output += FLOAT_COUNT) {
+            sums = FloatVector.fromArray(FLOATS, weights, axis * GROUP_AXIS_COUNT + output)
+                    .fma(FloatVector.fromArray(FLOATS, row, firstAxis + output), sums);
+        }
+        return sums.reduceLanes(VectorOperators.ADD);
+    }
+}

@@ -1,0 +1,138 @@
+package org.gngtree.core.codes;
+
+import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
+import static org.gngtree.core.codes.CodeSegment.GROUP_STAGE_COUNT;
+import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
+import static org.gngtree.core.codes.CodeSegment.TILE_BLOCK_COUNT;
+import static org.gngtree.core.codes.ScanKernels.MAX_SUM;
+import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
+
+import java.util.Arrays;
+
+/**
+ * Excludes the rows whose cells lie outside a ball, by summing byte tables of squared gaps. Tables are filled when a stage is first
+ * reached, and again after the radius has shrunk.
+ */
+final class TableFilter {
+    private static final ScanKernels KERNELS = ScanKernels.SELECTED;
+    /** The radius in table units. Its square is below {@link ScanKernels#MAX_SUM}. */
+    private static final double SCALED_RADIUS = 15.96;
+    /** No two normalized points are this far apart. */
+    private static final double MAX_RADIUS = 0x1p58;
+
+    private static final double REFILL_RADIUS_RATIO = 0.85;
+    private static final int MAX_SHIFT = 5;
+
+    /** The rotated centre of the ball. */
+    final float[] point;
+
+    final double pointNorm;
+
+    private final CodeSegment segment;
+    private final byte[] pointCells;
+    private final byte[][] tables;
+    private final byte[] boxSums = new byte[SLICE_ROW_COUNT];
+    private double tableRadius = Double.POSITIVE_INFINITY;
+    private int filledStageCount;
+    /** The block after the last one in {@link #boxSums}. */
+    private int boxEndBlock;
+
+    TableFilter(CodeSegment segment, float[] normalizedCentre) {
+        this.segment = segment;
+        point = segment.basis.rotateVector(normalizedCentre);
+        double squaredNorm = 0;
+        for (float coordinate : normalizedCentre) {
+            squaredNorm += (double) coordinate * coordinate;
+        }
+        pointNorm = Math.sqrt(squaredNorm);
+        tables = new byte[segment.stageCount][];
+        pointCells = new byte[segment.getAxisCount(0)];
+        for (int axis = 0; axis < pointCells.length; axis++) {
+            pointCells[axis] = (byte) segment.grid.findCell(axis, point[axis]);
+        }
+    }
+
+    /** Bounds all rounding errors of a normalized {@code distance} from the centre. See {@link SegmentScanner}. */
+    double computeMargin(double distance) {
+        return 0x1p-12 * (pointNorm + distance) + 0x1p-60;
+    }
+
+    /**
+     * Returns those of {@code slices} that may have a row within the normalized {@code radius}. The sums of such rows in {@code
+     * tile} are below {@link ScanKernels#MAX_SUM}. Tiles must be passed in ascending order.
+     */
+    long filterSlices(TileReader tile, long slices, double radius) {
+        double safeRadius = radius + computeMargin(radius);
+        if (!(safeRadius < MAX_RADIUS)) {
+            Arrays.fill(tile.sums, (byte) 0);
+            return slices;
+        }
+        if (safeRadius < REFILL_RADIUS_RATIO * tableRadius || safeRadius > tableRadius) {
+            tableRadius = safeRadius;
+            boxEndBlock = 0;
+            filledStageCount = 0;
+            fillTables(0, 0);
+        }
+        double scaledRadius = SCALED_RADIUS * safeRadius / tableRadius;
+        int threshold = (int) (scaledRadius * scaledRadius);
+        long survivors = slices & filterBoxes(tile.getFirstRow() / BLOCK_ROW_COUNT, threshold);
+        if (survivors == 0) {
+            return 0;
+        }
+        Arrays.fill(tile.sums, (byte) (MAX_SUM - 1 - threshold));
+        return scanStages(tile, survivors);
+    }
+
+    private long filterBoxes(int firstBlock, int threshold) {
+        if (firstBlock >= boxEndBlock) {
+            KERNELS.measureBoxes(segment, firstBlock, pointCells, tables[0], boxSums);
+            boxEndBlock = firstBlock + boxSums.length;
+        }
+        long blocks = KERNELS.selectSums(boxSums, 0, threshold) >>> (firstBlock + boxSums.length - boxEndBlock)
+                & TileReader.maskRange(0, TILE_BLOCK_COUNT);
+        if (TileReader.BLOCK_SLICE_COUNT == 1) {
+            return blocks;
+        }
+        long slices = 0;
+        for (; blocks != 0; blocks &= blocks - 1) {
+            slices |= TileReader.getSlicesOfBlock(Long.numberOfTrailingZeros(blocks));
+        }
+        return slices;
+    }
+
+    /** Scans the first stage of every group, which has the most variance, then the second, and so on. */
+    private long scanStages(TileReader tile, long slices) {
+        long survivors = slices;
+        int stage = 0;
+        for (int rank = 0; rank < segment.stageCount && survivors != 0; rank++) {
+            // Later stages add less, so their tables have finer units and lose less to rounding down.
+            int shift = Math.min(MAX_SHIFT, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank + 1));
+            if (rank == filledStageCount) {
+                fillTables(stage, shift);
+            }
+            survivors = KERNELS.scanStage(
+                    tile.readStage(stage, survivors),
+                    segment.getBlockSize(stage),
+                    tables[stage],
+                    shift,
+                    survivors,
+                    tile.sums);
+            stage = stage + GROUP_STAGE_COUNT < segment.stageCount
+                    ? stage + GROUP_STAGE_COUNT
+                    : stage % GROUP_STAGE_COUNT + 1;
+        }
+        return survivors;
+    }
+
+    private void fillTables(int stage, int shift) {
+        if (tables[stage] == null) {
+            tables[stage] = new byte[STAGE_AXIS_COUNT * SLICE_ROW_COUNT];
+        }
+        float scale = (float) (SCALED_RADIUS * Math.sqrt(1 << shift) / tableRadius);
+        for (int column = 0; column < segment.getAxisCount(stage); column++) {
+            int axis = stage * STAGE_AXIS_COUNT + column;
+            KERNELS.fillTable(segment.grid, axis, point[axis], scale, tables[stage], column * SLICE_ROW_COUNT);
+        }
+        filledStageCount++;
+    }
+}
