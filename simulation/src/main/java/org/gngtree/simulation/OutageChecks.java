@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.simulation.check.BuildHistory;
@@ -100,7 +103,33 @@ final class OutageChecks {
                     "lost-input-fails-build",
                     status::toString);
         });
-        requireAnswer(client.drawNode(), workload.getQueries().createFullQuery(), version);
+        checkQueryWithoutChunk(workload.getQueries().createFullQuery(), chunkName, version);
+        checkQueryWithoutChunk(workload.getQueries().createFullRadiusQuery(), chunkName, version);
+    }
+
+    /** A version whose row files are intact must answer. Any other one may instead fail with the name of the lost chunk. */
+    private void checkQueryWithoutChunk(QueryRequest request, String chunkName, long minVersion) {
+        if (hasAllRowFiles()) {
+            trace.incrementCounter("queries from row files after a loss of input");
+            requireAnswer(client.drawNode(), request, minVersion);
+            return;
+        }
+        workload.getQueries()
+                .sendQuery(client.drawNode(), request, false, minVersion)
+                .ifPresent(error -> trace.require(
+                        error.getCode() == ErrorCode.UNAVAILABLE
+                                && String.valueOf(error.getMessage()).contains(chunkName),
+                        "lost-input-is-named",
+                        error::toString));
+    }
+
+    private boolean hasAllRowFiles() {
+        Catalog catalog = cluster.getCommittedCatalog();
+        Version version = catalog.requireDataset(dataset.getName()).requireVersion(null);
+        BuildKey build = catalog.getBuildKey(version.buildId());
+        return IntStream.range(0, version.shardCount())
+                .allMatch(shard -> listHolders(catalog.requireBlob(build.getIndexName(shard))).stream()
+                        .anyMatch(holder -> holder.getMachine().getDisk().hasIntactFile(build.getRowsName(shard))));
     }
 
     /** Sends a query that must succeed at the first attempt, from version {@code minVersion} or a later one. */
@@ -224,7 +253,7 @@ final class OutageChecks {
         Catalog catalog = cluster.getCommittedCatalog();
         Version version = catalog.requireDataset(dataset.getName()).requireVersion(null);
         return listHolders(catalog.requireBlob(
-                catalog.getBuildKey(version.buildId()).getShardName(random.nextInt(version.shardCount()))));
+                catalog.getBuildKey(version.buildId()).getIndexName(random.nextInt(version.shardCount()))));
     }
 
     private Blob drawChunk() {

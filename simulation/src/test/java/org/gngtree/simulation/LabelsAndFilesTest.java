@@ -94,7 +94,7 @@ class LabelsAndFilesTest {
             scripted.importer.removeFile(scripted.dataset.getInput().getFiles().getFirst());
             runBuild();
             faults.destroyFile(
-                    scripted.cluster.getCommittedCatalog().getBuildKey(buildId).getShardName(0));
+                    scripted.cluster.getCommittedCatalog().getBuildKey(buildId).getIndexName(0));
             scripted.convergence.awaitStorage();
 
             assertAnswers(scripted.client.drawNode(), 1);

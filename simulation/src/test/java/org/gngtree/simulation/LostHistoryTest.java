@@ -160,7 +160,7 @@ class LostHistoryTest {
     private Set<String> listVersionFiles() {
         return scripted.cluster.getNodes().stream()
                 .flatMap(node -> node.getMachine().getDisk().getFiles().keySet().stream())
-                .filter(name -> BlobKind.SHARD.matchesName(name) || BlobKind.MANIFEST.matchesName(name))
+                .filter(name -> BlobKind.INDEX.matchesName(name) || BlobKind.MANIFEST.matchesName(name))
                 .collect(Collectors.toSet());
     }
 }

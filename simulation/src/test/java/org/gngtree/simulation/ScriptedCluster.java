@@ -42,11 +42,10 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(NodeFactory nodeFactory) {
-        ClusterSettings settings = ClusterSettings.createDefault(
-                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), 5, 1L << 30)
-                .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));
-        ClusterShape shape =
-                new ClusterShape(3, 5, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        this(nodeFactory, createDefaultShape());
+    }
+
+    ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape) {
         cluster = new SimulatedCluster(loop, shape, nodeFactory);
         FileMonitor fileMonitor = new FileMonitor(cluster);
         cluster.addListener(fileMonitor);
@@ -57,6 +56,13 @@ final class ScriptedCluster {
         builds = new BuildClient(cluster, buildHistory);
         importer = new Importer(cluster, dataset);
         queries = new QueryClient(cluster, dataset);
+    }
+
+    private static ClusterShape createDefaultShape() {
+        ClusterSettings settings = ClusterSettings.createDefault(
+                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), 5, 1L << 30)
+                .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));
+        return new ClusterShape(3, 5, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
     }
 
     Blob findFirstChunk() {

@@ -48,7 +48,7 @@ class ShardRepairTest {
             worker.getMachine()
                     .getDisk()
                     .getFiles()
-                    .get(cluster.getCommittedCatalog().getBuildKey(buildId).getShardName(0))
+                    .get(cluster.getCommittedCatalog().getBuildKey(buildId).getIndexName(0))
                     .truncateContents(1);
             convergence.awaitStorage();
             assertThat(queries.sendQuery(worker, queries.createFullQuery(), false, 1))

@@ -15,6 +15,7 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rows.ChunkLocator;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
@@ -52,12 +53,8 @@ public final class LabelLookup {
         if (!specification.labelled()) {
             return null;
         }
-        LabelReader reader = new LabelReader(
-                node,
-                hedgePolicy,
-                catalog,
-                catalog.requireDataset(specification.dataset()).input(),
-                memory);
+        LabelReader reader =
+                new LabelReader(node, hedgePolicy, new ChunkLocator(node, catalog, version.buildId()), memory);
         long[] sortedIds = LabelReader.sortDistinctIds(concatenateIds(answers, memory));
         long maxHeldBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_HOLDING_REQUEST_COUNT;
         NavigableMap<Long, LabelReader.Piece> piecesByFirstId = new TreeMap<>();

@@ -7,11 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.ChunkLabels;
-import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rows.ChunkLocator;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Deadline;
@@ -34,15 +32,13 @@ final class LabelReader {
 
     private final NodeContext node;
     private final HedgePolicy hedgePolicy;
-    private final Catalog catalog;
-    private final DatasetInput input;
+    private final ChunkLocator locator;
     private final RequestMemory memory;
 
-    LabelReader(NodeContext node, HedgePolicy hedgePolicy, Catalog catalog, DatasetInput input, RequestMemory memory) {
+    LabelReader(NodeContext node, HedgePolicy hedgePolicy, ChunkLocator locator, RequestMemory memory) {
         this.node = node;
         this.hedgePolicy = hedgePolicy;
-        this.catalog = catalog;
-        this.input = input;
+        this.locator = locator;
         this.memory = memory;
     }
 
@@ -73,7 +69,7 @@ final class LabelReader {
                                     }),
                             node.scheduler(),
                             hedgePolicy,
-                            rows -> orderReplicas(rows.blobName()))
+                            rows -> node.peers().orderByHealth(locator.getReplicas(rows.blobName())))
                     .abortOn(deadline.getExpiry())
                     .streamReplies(groupByFile(sortedIds), reply -> {
                         for (int index = 0; index < reply.ids().length; index++) {
@@ -101,23 +97,15 @@ final class LabelReader {
         return byteCount;
     }
 
-    /** A repair may move a file while a response is being sent. */
-    private List<String> orderReplicas(String blobName) {
-        Blob blob = node.getCatalog().blobs().get(blobName);
-        return node.peers().orderByHealth((blob == null ? catalog.requireBlob(blobName) : blob).replicas());
-    }
-
     private List<LabelStore.FileRows> groupByFile(long[] sortedIds) {
         List<LabelStore.FileRows> groups = new ArrayList<>();
-        for (int index = 0; index < sortedIds.length; ) {
-            int firstIndex = index;
-            Chunk chunk = input.findChunk(sortedIds[index]);
-            do {
-                index++;
-            } while (index < sortedIds.length && sortedIds[index] < chunk.firstId() + chunk.rowCount());
+        for (ChunkLocator.IdRange range : locator.groupByChunk(sortedIds)) {
+            Chunk chunk = range.chunk();
             if (chunk.labelBlobName() != null) {
                 groups.add(new LabelStore.FileRows(
-                        chunk.labelBlobName(), chunk.firstId(), Arrays.copyOfRange(sortedIds, firstIndex, index)));
+                        chunk.labelBlobName(),
+                        chunk.firstId(),
+                        Arrays.copyOfRange(sortedIds, range.start(), range.end())));
             }
         }
         return groups;

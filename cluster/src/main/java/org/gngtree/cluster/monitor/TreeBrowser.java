@@ -22,9 +22,10 @@ import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.gng.NodeSpec;
+import org.gngtree.core.shard.IndexNode;
+import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.Shard;
-import org.gngtree.core.shard.ShardNode;
+import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
@@ -122,8 +123,9 @@ public final class TreeBrowser {
                 version, formatPath(path), spec.rowCount(), spec.minId(), spec.maxId(), null, null, null, children);
     }
 
-    private static TreeNodeStatus describeSubtreeNode(Shard shard, SubtreeRequest request) {
-        ShardNode treeNode = shard.getSubtrees().get(request.subtreeIndex()).getRoot();
+    private static TreeNodeStatus describeSubtreeNode(ShardIndex shard, SubtreeRequest request) {
+        IndexSubtree subtree = shard.getSubtrees().get(request.subtreeIndex());
+        IndexNode treeNode = subtree.getRoot();
         for (int childIndex :
                 request.path().subList(request.subtreeDepth(), request.path().size())) {
             treeNode = treeNode.children().stream()
@@ -139,7 +141,7 @@ public final class TreeBrowser {
                 treeNode.maxId(),
                 request.shard(),
                 request.blob().replicas(),
-                treeNode.region().radius(),
+                subtree.getRegion().radius(),
                 treeNode.children().stream()
                         .map(child -> new TreeNodeStatus.Child(
                                 child.childIndex(), child.rowCount(), child.isLeaf(), request.shard()))

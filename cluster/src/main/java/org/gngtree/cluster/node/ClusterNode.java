@@ -19,10 +19,13 @@ import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.query.QueryService;
+import org.gngtree.cluster.query.RowFileRefiller;
+import org.gngtree.cluster.query.RowPreloader;
 import org.gngtree.cluster.query.SearchService;
 import org.gngtree.cluster.query.ShardCache;
 import org.gngtree.cluster.query.ShardRoles;
 import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.rows.RowServices;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -46,6 +49,9 @@ public final class ClusterNode {
     private final ReplicaReconciler reconciler;
     private final CatalogReader catalogReader;
     private final VersionLoader versionLoader;
+    private final RowServices rows;
+    private final RowPreloader rowPreloader;
+    private final RowFileRefiller refiller;
     private final BuildServices buildServices;
     private final BuildRecorder recorder;
     private final @Nullable Coordinator coordinator;
@@ -66,6 +72,9 @@ public final class ClusterNode {
         reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe);
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
+        rows = new RowServices(node, runtime.disk(), store);
+        rowPreloader = new RowPreloader(node, store, shardRoles);
+        refiller = new RowFileRefiller(node, store, shards, shardRoles, rows.getInputRows());
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
         buildServices =
@@ -75,7 +84,7 @@ public final class ClusterNode {
         LabelStore labelStore = new LabelStore(node, store, replicator);
         labelStore.registerHandlers();
 
-        new SearchService(node, store, shards, manifests).registerHandlers();
+        new SearchService(node, store, shards, manifests, rows).registerHandlers();
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(
                 node,
@@ -104,6 +113,12 @@ public final class ClusterNode {
             node.scheduler().startThread(this::sendHeartbeats);
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
+            if (coordinator == null) {
+                startMaintenance("Recording versions", rows::recordVersions);
+                startMaintenance("Closing files", rows::closeStaleFiles);
+                startMaintenance("Preloading rows", rowPreloader::preloadRows);
+                startMaintenance("Refilling row files", refiller::refillRowFiles);
+            }
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;
         });

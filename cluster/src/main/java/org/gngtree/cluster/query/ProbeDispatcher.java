@@ -1,6 +1,5 @@
 package org.gngtree.cluster.query;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -20,6 +20,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -31,9 +32,6 @@ import org.gngtree.core.search.SearchResult;
  * that runs probes passes parts that cover each shard of each probe once to its sink. Used by one thread at a time.
  */
 final class ProbeDispatcher {
-    /** Large searches queue behind each other, and a duplicate would repeat seconds of work. */
-    private static final HedgePolicy LARGE_HEDGE = new HedgePolicy(Duration.ofSeconds(5), 4, Duration.ofSeconds(10));
-
     /** So many requests with the largest messages can have all their calls in flight at the same time. */
     private static final int MIN_CONCURRENT_REQUEST_COUNT = 4;
 
@@ -103,7 +101,7 @@ final class ProbeDispatcher {
                 (worker, targets) -> startCall(
                         worker, targets, probes, request -> node.peers().startCall(worker, method, request)),
                 node.scheduler(),
-                LARGE_HEDGE,
+                HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
         runStep("large", scatter, listTargets(probes), sink);
     }
@@ -144,6 +142,7 @@ final class ProbeDispatcher {
                         name, request.probes().size(), () -> node.peers().startCall(name, method, request)));
         return new Scatter<>(callStarter, node.scheduler(), latencies.createHedgePolicy(probes.size()), nodeFunction)
                 .limitHedging(latencies::tryAcquireHedge)
+                .delayRepeatedHedging()
                 .limitConcurrency(computeCallLimit(probes));
     }
 
@@ -165,11 +164,17 @@ final class ProbeDispatcher {
         callCount = 0;
         maxWorkerNanos = 0;
         deadline.checkNotExpired();
-        scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
+        try {
+            scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
+                deadline.checkNotExpired();
+                maxWorkerNanos = Math.max(maxWorkerNanos, reply.workerNanos);
+                reply.parts.forEach(sink);
+            });
+        } catch (ApiException error) {
+            // A worker that waits for rows fails at the deadline too, and its error can overtake this node's timer.
             deadline.checkNotExpired();
-            maxWorkerNanos = Math.max(maxWorkerNanos, reply.workerNanos);
-            reply.parts.forEach(sink);
-        });
+            throw error;
+        }
         steps.add(new Explanation.Step(
                 name, (deadline.getElapsedNanos() - startNanos) / 1e9, callCount, maxWorkerNanos / 1e9));
     }
@@ -192,7 +197,7 @@ final class ProbeDispatcher {
 
     private List<String> orderReplicas(Target target) {
         return routes.orderReplicas(
-                catalog.requireBlob(build.getShardName(target.shard)).replicas(), target.replicaIndex);
+                catalog.requireBlob(build.getIndexName(target.shard)).replicas(), target.replicaIndex);
     }
 
     /** Returns an empty name for a shard without replicas, whose search then fails with its own message. */

@@ -19,6 +19,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.label.LabelLookup;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;

@@ -10,6 +10,7 @@ import org.gngtree.api.ApiJson;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.rows.ChunkRowService;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -52,6 +53,7 @@ public final class QueryWarmUp {
         copyThroughCodec(
                 new SearchRequest(new BuildKey(1, 1), 1, List.of(new Probe(query, 1, new BitSet()))),
                 SearchCodecs.REQUEST);
+        ChunkRowService.warmUpEncoding(query);
         Hits part = new Hits(
                 random.longs(2 * HIT_COUNT, 0, 1L << 31).toArray(),
                 random.doubles(2 * HIT_COUNT).toArray());

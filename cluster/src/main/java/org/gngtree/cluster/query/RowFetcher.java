@@ -9,6 +9,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;

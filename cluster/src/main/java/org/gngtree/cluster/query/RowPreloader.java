@@ -2,23 +2,25 @@ package org.gngtree.cluster.query;
 
 import java.nio.ByteBuffer;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.core.data.ByteSource;
 
 /**
- * Reads the shards that this worker answers for into the page cache, once each. Builds bypass that cache, and queries
- * touch so few rows that they would take hours to fill it. Used by one thread.
+ * Reads the rows that queries will request from this worker into the page cache, once each: the row files of the shards that
+ * it answers for, and its share of the input of versions without row files. Builds bypass that cache, and queries touch so
+ * few rows that they would take hours to fill it. Used by one thread.
  */
-final class RowPreloader {
+public final class RowPreloader {
     /** One unit of background work, after which build tasks and large queries get their turn. */
     private static final int STEP_BYTES = 32 << 20;
 
@@ -27,33 +29,44 @@ final class RowPreloader {
     private final NodeContext node;
     private final BlobStore store;
     private final ShardRoles roles;
-    private final Map<String, Long> fileSizes = new HashMap<>();
     private final Set<String> loadedNames = new HashSet<>();
 
-    RowPreloader(NodeContext node, BlobStore store, ShardRoles roles) {
+    public RowPreloader(NodeContext node, BlobStore store, ShardRoles roles) {
         this.node = node;
         this.store = store;
         this.roles = roles;
     }
 
-    /** Loads the preferred shards that are not loaded yet, as far as they fit together. Published ones go first. */
-    void preloadRows() {
+    /** Loads the files that are not loaded yet, as far as they fit together. Published ones go first. */
+    public void preloadRows() {
 
+        Set<String> chunkNames = listSearchedChunks();
         List<String> names = store.listIntactNames().stream()
-                .filter(name -> BlobKind.SHARD.matchesName(name) && roles.isPreferred(name))
+                .filter(name -> BlobKind.ROWS.matchesName(name)
+                        ? roles.isPreferred(BlobNames.getSiblingName(name, BlobKind.INDEX))
+                        : chunkNames.contains(name))
                 .sorted(Comparator.comparing(name -> !roles.isPublished(name)))
                 .toList();
-        fileSizes.keySet().retainAll(names);
         loadedNames.retainAll(names);
         long freeBytes = node.memory().getFractionBytes(MemoryPool.PAGE_CACHE_FRACTION);
         for (String name : names) {
-            long size = fileSizes.computeIfAbsent(
-                    name, _ -> store.readBlob(name, Scheduler.WorkClass.DISK, ByteSource::getSize));
+            long size = store.getSize(name);
             freeBytes -= size;
             if (freeBytes >= 0 && loadedNames.add(name)) {
                 readFile(name, size);
             }
         }
+    }
+
+    /** Returns the chunks of the latest versions without row files whose first healthy replica this worker is. */
+    private Set<String> listSearchedChunks() {
+        Catalog catalog = node.getCatalog();
+        return ShardRoles.streamLatestVersions(catalog)
+                .filter(version -> !ShardRoles.usesRowFiles(catalog, version))
+                .flatMap(version -> catalog.getInput(version.buildId()).stream())
+                .map(Chunk::blobName)
+                .filter(name -> store.isIntact(name) && roles.getReplicaRank(catalog.requireBlob(name)) == 0)
+                .collect(Collectors.toSet());
     }
 
     private void readFile(String name, long size) {

@@ -10,6 +10,7 @@ import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.RecentCatalogs;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;

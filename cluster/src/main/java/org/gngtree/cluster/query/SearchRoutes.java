@@ -9,6 +9,8 @@ import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.RecentCatalogs;
+import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.jspecify.annotations.Nullable;
 
 /** What this node knows about the ways to the workers, shared by all its queries. Thread-safe. */

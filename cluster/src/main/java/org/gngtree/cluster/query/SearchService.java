@@ -3,7 +3,9 @@ package org.gngtree.cluster.query;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -11,24 +13,26 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rows.RowServices;
+import org.gngtree.cluster.rows.ShardRows;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.SearchQueue;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
-import org.gngtree.core.search.SearchTask;
-import org.gngtree.core.search.ShardSearcher;
-import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.ShardIndex;
 
 /**
- * The worker's side of a query. A search passes from the transport's thread to a search thread and back, without the
- * virtual thread scheduler, which build transfers keep busy.
+ * The worker's side of a query. A search with row files passes from the transport's thread to a search thread and back,
+ * without the virtual thread scheduler, which build transfers keep busy.
  */
 public final class SearchService {
     static final RpcMethod<SearchRequest, SearchReply> SEARCH = defineSearch("query.search", RpcMethod.Purpose.QUERY);
@@ -62,10 +66,13 @@ public final class SearchService {
     private final BlobStore store;
     private final ShardCache shards;
     private final ManifestCache manifests;
+    private final RowServices rowServices;
     private final SearchQueue interactiveQueue;
     private final SearchQueue largeQueue;
 
-    public SearchService(NodeContext node, BlobStore store, ShardCache shards, ManifestCache manifests) {
+    public SearchService(
+            NodeContext node, BlobStore store, ShardCache shards, ManifestCache manifests, RowServices rowServices) {
+        this.rowServices = rowServices;
         this.manifests = manifests;
         this.node = node;
         this.store = store;
@@ -124,42 +131,53 @@ public final class SearchService {
         }
         List<String> names = new ArrayList<>();
         for (int index = allShards.nextSetBit(0); index >= 0; index = allShards.nextSetBit(index + 1)) {
-            names.add(request.build().getShardName(index));
+            names.add(request.build().getIndexName(index));
         }
         return shards.startWithShards(names, open -> {
+                    Map<Integer, ShardIndex> shardsByIndex = mapShards(allShards, open);
                     Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
-                    List<SearchTask> tasks = new ArrayList<>();
+                    List<IndexTask> tasks = new ArrayList<>();
                     for (Probe probe : request.probes()) {
                         Predicate<SearchCounts> shouldCancel = probe.query() instanceof Query.Knn
                                 ? isExpired
                                 : isExpired.or(counts -> isTooLarge.test(probe.query(), counts));
-                        SearchTask task = new SearchTask(
-                                selectShards(probe, allShards, open), probe.query(), probe.bound(), shouldCancel);
+                        IndexTask task = new IndexTask(
+                                selectShards(probe, shardsByIndex), probe.query(), probe.bound(), shouldCancel);
                         tasks.add(
                                 manifest.isPresent()
                                         ? task.withRouter(manifest.get().router(), probe.shards())
                                         : task);
                     }
-                    return startWaves(request, purpose, tasks);
+                    ShardRows rows = rowServices.createShardRows(new ShardRows.Scope(
+                            request.build(), shardsByIndex, purpose, startNanoTime + request.timeoutNanos()));
+                    return startWaves(request, purpose, rows, tasks);
                 })
                 .thenApply(results -> new SearchReply(results, node.scheduler().getNanoTime() - startNanoTime));
     }
 
     /** {@code open} has one shard for each bit of {@code allShards}. */
-    private static List<Shard> selectShards(Probe probe, BitSet allShards, List<Shard> open) {
-        List<Shard> selected = new ArrayList<>();
+    private static Map<Integer, ShardIndex> mapShards(BitSet allShards, List<ShardIndex> open) {
+        Map<Integer, ShardIndex> shardsByIndex = new TreeMap<>();
         int index = -1;
-        for (Shard shard : open) {
+        for (ShardIndex shard : open) {
             index = allShards.nextSetBit(index + 1);
+            shardsByIndex.put(index, shard);
+        }
+        return shardsByIndex;
+    }
+
+    private static List<ShardIndex> selectShards(Probe probe, Map<Integer, ShardIndex> shardsByIndex) {
+        List<ShardIndex> selected = new ArrayList<>();
+        shardsByIndex.forEach((index, shard) -> {
             if (probe.shards().get(index)) {
                 selected.add(shard);
             }
-        }
+        });
         return selected;
     }
 
     private CompletableFuture<List<SearchResult>> startWaves(
-            SearchRequest request, RpcMethod.Purpose purpose, List<SearchTask> tasks) {
+            SearchRequest request, RpcMethod.Purpose purpose, ShardRows rows, List<IndexTask> tasks) {
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
         SearchQueue queue = isInteractive ? interactiveQueue : largeQueue;
         queue.checkAdmission();
@@ -173,10 +191,10 @@ public final class SearchService {
                 node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT);
         return admission.startReply(purpose, plan.cost(), () -> {
             CompletableFuture<List<SearchResult>> results =
-                    startSlices(plan.waves().getFirst(), queue);
-            for (List<SearchTask> wave : plan.waves().subList(1, plan.waves().size())) {
-                results = results.thenCompose(
-                        earlier -> startSlices(wave, queue).thenApply(later -> concatenateResults(earlier, later)));
+                    startSlices(plan.waves().getFirst(), queue, rows);
+            for (List<IndexTask> wave : plan.waves().subList(1, plan.waves().size())) {
+                results = results.thenCompose(earlier ->
+                        startSlices(wave, queue, rows).thenApply(later -> concatenateResults(earlier, later)));
             }
             return results;
         });
@@ -187,19 +205,16 @@ public final class SearchService {
     }
 
     /** The future completes only after all slices that have started, because they use the open shards. */
-    private CompletableFuture<List<SearchResult>> startSlices(List<SearchTask> tasks, SearchQueue queue) {
+    private CompletableFuture<List<SearchResult>> startSlices(
+            List<IndexTask> tasks, SearchQueue queue, ShardRows rows) {
         int sliceCount = Math.clamp(
                 tasks.size() / MIN_SLICE_PROBE_COUNT, 1, node.scheduler().getCoreCount() + EXTRA_SLICE_COUNT);
-        List<Scheduler.Work<List<SearchResult>>> searches = new ArrayList<>();
+        CompletableFuture<List<SearchResult>> results = CompletableFuture.completedFuture(List.of());
         for (int index = 0; index < sliceCount; index++) {
-            List<SearchTask> slice =
+            List<IndexTask> slice =
                     tasks.subList(index * tasks.size() / sliceCount, (index + 1) * tasks.size() / sliceCount);
-            searches.add(() -> ShardSearcher.runTasks(slice));
-        }
-
-        CompletableFuture<List<SearchResult>> results = queue.startSearch(searches.getFirst());
-        for (Scheduler.Work<List<SearchResult>> search : searches.subList(1, sliceCount)) {
-            results = results.thenCombine(queue.startSearch(search), SearchService::concatenateResults);
+            results = results.thenCombine(
+                    new SearchSlice(node, queue, rows, slice).startSearch(), SearchService::concatenateResults);
         }
         return results;
     }

@@ -3,15 +3,15 @@ package org.gngtree.cluster.query;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.cluster.rpc.ReplyAdmission;
+import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.SearchTask;
-import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.ShardIndex;
 
 /**
  * The tasks of one search request in groups that run one after another, and their estimated memory. All tasks of a wave
  * hold their working memory at the same time, so waves keep it bounded however many probes a request has.
  */
-record SearchWaves(List<List<SearchTask>> waves, ReplyAdmission.Cost cost) {
+record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
     /** The filter tables and row buffers of a task. */
     private static final int BYTES_PER_DIMENSION = 64;
 
@@ -30,15 +30,15 @@ record SearchWaves(List<List<SearchTask>> waves, ReplyAdmission.Cost cost) {
     private static final int REPLY_COPY_COUNT = 3;
 
     /** @param comparedRowLimit the rows after which a range query is cancelled, at the end of a leaf */
-    static SearchWaves planWaves(List<SearchTask> tasks, int leafSize, int comparedRowLimit, long maxWaveBytes) {
-        List<List<SearchTask>> waves = new ArrayList<>();
+    static SearchWaves planWaves(List<IndexTask> tasks, int leafSize, int comparedRowLimit, long maxWaveBytes) {
+        List<List<IndexTask>> waves = new ArrayList<>();
         long waveBytes = 0;
         long peakBytes = 0;
         long replyBytes = 0;
-        for (SearchTask task : tasks) {
+        for (IndexTask task : tasks) {
             long rowCount = 0;
-            for (Shard shard : task.shards()) {
-                rowCount += shard.getSummary().getRowCount();
+            for (ShardIndex shard : task.shards()) {
+                rowCount += shard.getRowCount();
             }
             Query query = task.query();
             boolean isKnn = query instanceof Query.Knn;

@@ -1,17 +1,18 @@
 package org.gngtree.cluster.query;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -22,25 +23,27 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.core.data.ByteSource;
-import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open shards of this worker. Thread-safe.
+ * The index files that are resident on this worker. A file's name determines its contents, so an entry stays valid if the
+ * file is damaged or replaced. Thread-safe.
  *
- * <p>The shards of the latest versions and of the running build are opened in advance, so that a new version is ready
- * before it takes traffic. An open shard holds its tree and projected codes. Its full codes, which are three times as
- * large, stay in memory only while the cache is below a limit that leaves room for the next version. Beyond the budget,
- * the least recently used shards are closed, and reopened on demand.
+ * <p>The indexes that the worker answers for are loaded in advance, so that a new version is ready before it takes traffic.
+ * Its other replicas, the standby indexes, are loaded while they leave room for the next version, and otherwise on demand.
+ * They are evicted first, so hedged calls do not displace what the worker's own calls need.
  */
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
-    /** The share of the budget up to which the shards that queries are sent to keep their full codes. */
-    private static final double SERVING_CODE_SHARE = 0.85;
-    /** The same for the other published shards, which hedged calls and failover reach. */
-    private static final double OTHER_CODE_SHARE = 0.5;
-    /** How far the shards that running searches hold may exceed the budget. */
+
+    /** The share of the budget up to which standby indexes are loaded in advance. */
+    private static final double STANDBY_LOAD_SHARE = 0.65;
+
+    /** The share of the budget above which idle standby indexes are evicted. */
+    private static final double STANDBY_KEEP_SHARE = 0.85;
+
+    /** How far the indexes that running searches hold may exceed the budget. */
     private static final long MAX_EXCESS_BYTES = 128L << 20;
 
     private final NodeContext node;
@@ -48,10 +51,17 @@ public final class ShardCache {
     private final ShardRoles roles;
     private final long budgetBytes;
     private final MemoryBudget.Reservation reservation;
-    private final Memoizer<String, Boolean> openings = new Memoizer<>();
-    private final Map<String, Entry> entries = new TreeMap<>();
 
-    private long residentBytes;
+    private final Memoizer<String, Boolean> preloads = new Memoizer<>();
+
+    /** Searches share their loads, but never wait for a preload, which queues behind build tasks. */
+    private final Memoizer<String, Boolean> demandLoads = new Memoizer<>();
+
+    /** Loads on demand run at the priority of searches, and take at most half of the processor time from them. */
+    private final Semaphore demandPermits;
+
+    private final Map<String, Entry> entries = new TreeMap<>();
+    private final AtomicLong residentBytes = new AtomicLong();
 
     public ShardCache(NodeContext node, BlobStore store, ShardRoles roles) {
         this.roles = roles;
@@ -59,17 +69,19 @@ public final class ShardCache {
         this.store = store;
         this.budgetBytes = node.memory().getLimitBytes(MemoryPool.SHARD_CACHE);
         this.reservation = node.memory().openReservation(MemoryPool.SHARD_CACHE);
+        this.demandPermits = new Semaphore(node.scheduler().getCoreCount(), true);
     }
 
-    /** Runs {@code search} on the named shards, which stay open until it returns. */
-    public <T> T useShards(List<String> names, Function<List<Shard>, T> search) {
+    /** Runs {@code search} on the named indexes, which stay resident until it returns. */
+    public <T> T useShards(List<String> names, Function<List<ShardIndex>, T> search) {
         List<Entry> acquired = acquireEntries(names);
         return Tasks.joinUnwrapped(
                 startWithEntries(acquired, shards -> CompletableFuture.completedFuture(search.apply(shards))));
     }
 
-    /** Like {@link #useShards}, without blocking. The shards stay open until the future of {@code search} completes. */
-    <T> CompletableFuture<T> startWithShards(List<String> names, Function<List<Shard>, CompletableFuture<T>> search) {
+    /** Like {@link #useShards}, without blocking. The indexes stay resident until the future of {@code search} completes. */
+    <T> CompletableFuture<T> startWithShards(
+            List<String> names, Function<List<ShardIndex>, CompletableFuture<T>> search) {
         List<Entry> acquired = new ArrayList<>();
         for (String name : names) {
             Entry entry = tryAcquireEntry(name);
@@ -77,31 +89,60 @@ public final class ShardCache {
                 acquired.forEach(this::releaseEntry);
                 return node.tasks()
                         .forkTask(() -> acquireEntries(names))
-                        .thenCompose(opened -> startWithEntries(opened, search));
+                        .thenCompose(loaded -> startWithEntries(loaded, search));
             }
             acquired.add(entry);
         }
         return startWithEntries(acquired, search);
     }
 
-    private <T> CompletableFuture<T> startWithEntries(
-            List<Entry> acquired, Function<List<Shard>, CompletableFuture<T>> search) {
-        List<Shard> shards = new ArrayList<>();
-        acquired.forEach(entry -> shards.add(entry.shard));
-        return CompletableFuture.completedFuture(shards).thenCompose(search).whenComplete((_, error) -> {
-            // The caller retries a failed set in halves, which eventually isolates the damaged shard.
-            if (error != null && error.getCause() instanceof UncheckedIOException ioError && acquired.size() == 1) {
-                store.markDamaged(acquired.getFirst().name, String.valueOf(ioError.getCause()));
-                evictEntry(acquired.getFirst());
+    /** Loads index {@code name} at the lowest priority, if it fits without evicting one that queries use. */
+    void preloadShard(String name) {
+        preloads.computeShared(name, () -> isResident(name) || tryPreload(name));
+    }
+
+    private boolean tryPreload(String name) {
+        long byteCount = estimateBytes(name);
+        boolean isPreferred = roles.isPreferred(name);
+        if (isPreferred) {
+            evictIdleStandbyEntries(byteCount);
+        }
+        boolean hasRoom =
+                isPreferred ? residentBytes.get() + byteCount <= budgetBytes : fitsShare(byteCount, STANDBY_LOAD_SHARE);
+        return hasRoom
+                && Tasks.tryAction(
+                        "Loading " + name, () -> releaseEntry(loadEntry(name, Scheduler.WorkClass.BACKGROUND)));
+    }
+
+    /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
+    void maintainShards() {
+        Map<String, Integer> ranksByName = new TreeMap<>();
+        for (String name : store.listIntactNames()) {
+            if (BlobKind.INDEX.matchesName(name) && roles.isCurrent(name)) {
+                ranksByName.put(name, roles.getReplicaRank(name));
             }
-            acquired.forEach(this::releaseEntry);
-        });
+        }
+        evictEntries(entry -> !ranksByName.containsKey(entry.name) && isIdle(entry), () -> true);
+        evictIdleStandbyEntries(0);
+        ranksByName.entrySet().stream()
+                .filter(rank -> rank.getValue() != ShardRoles.NO_RANK)
+                .sorted(Map.Entry.comparingByValue())
+                .forEachOrdered(rank -> preloadShard(rank.getKey()));
+    }
+
+    private <T> CompletableFuture<T> startWithEntries(
+            List<Entry> acquired, Function<List<ShardIndex>, CompletableFuture<T>> search) {
+        List<ShardIndex> shards = new ArrayList<>();
+        acquired.forEach(entry -> shards.add(entry.shard));
+        return CompletableFuture.completedFuture(shards)
+                .thenCompose(search)
+                .whenComplete((_, _) -> acquired.forEach(this::releaseEntry));
     }
 
     private List<Entry> acquireEntries(List<String> names) {
         List<Entry> acquired = new ArrayList<>();
         try {
-            names.forEach(name -> acquired.add(acquireEntry(name, Scheduler.WorkClass.DISK)));
+            names.forEach(name -> acquired.add(acquireEntry(name)));
             return acquired;
         } catch (RuntimeException error) {
             acquired.forEach(this::releaseEntry);
@@ -109,205 +150,129 @@ public final class ShardCache {
         }
     }
 
-    /** Opens shard {@code name} if necessary, and returns whether that succeeded. */
-    boolean loadShard(String name) {
-        return Tasks.tryAction(
-                "Loading " + name, () -> releaseEntry(acquireEntry(name, Scheduler.WorkClass.BACKGROUND)));
+    private Entry acquireEntry(String name) {
+        AtomicReference<@Nullable Entry> loaded = new AtomicReference<>();
+        Entry entry = tryAcquireEntry(name);
+        while (entry == null) {
+            demandLoads.computeShared(
+                    name,
+                    () -> Tasks.runWithPermit(demandPermits, () -> {
+                        if (!isResident(name)) {
+                            makeRoom(estimateBytes(name));
+                            loaded.set(loadEntry(name, Scheduler.WorkClass.DISK));
+                        }
+                        return true;
+                    }));
+            entry = loaded.get() == null ? tryAcquireEntry(name) : loaded.get();
+        }
+        return entry;
     }
 
-    /** Opens the shards that are about to be searched, and closes the others once they are idle. */
-    void maintainShards() {
-        SortedSet<String> expectedNames = store.listIntactNames();
-        expectedNames.removeIf(name -> !BlobKind.SHARD.matchesName(name) || !roles.isCurrent(name));
-        for (Entry entry : listEntries()) {
-            boolean isObsolete =
-                    !expectedNames.contains(entry.name) && node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
-            if (isObsolete) {
-                evictEntry(entry);
-            }
-        }
-        for (Entry entry : listEntries().stream()
-                .sorted(Comparator.comparing(open -> !roles.isPreferred(open.name)))
-                .toList()) {
-            if (!entry.isResident && expectedNames.contains(entry.name) && fitsCodes(entry.name, entry.codeBytes)) {
-                // Queries keep using the open shard until its replacement is ready.
-                Tasks.tryAction(
-                        "Loading the codes of " + entry.name,
-                        () -> openShard(entry.name, Scheduler.WorkClass.BACKGROUND, entry));
-            }
-        }
-        for (String name : expectedNames) {
-            if (getResidentBytes() < budgetBytes * (1 + SERVING_CODE_SHARE) / 2 && findEntry(name) == null) {
-                loadShard(name);
-            }
-        }
-    }
-
-    private boolean fitsCodes(String name, long codeBytes) {
-        double share = roles.isPreferred(name) ? SERVING_CODE_SHARE : roles.isPublished(name) ? OTHER_CODE_SHARE : 0;
-        long totalBytes = getResidentBytes() + codeBytes;
-        return totalBytes <= budgetBytes * share && reservation.canResize(totalBytes);
-    }
-
-    private Entry acquireEntry(String name, Scheduler.WorkClass workClass) {
-        while (true) {
-            Entry entry = tryAcquireEntry(name);
-            if (entry != null) {
-                return entry;
-            }
-            openShard(name, workClass, null);
-        }
-    }
-
-    /** Returns null unless the shard is open. Does not block. */
-    private @Nullable Entry tryAcquireEntry(String name) {
-        long generation = store.getGeneration(name);
-        Entry entry;
-        synchronized (this) {
-            entry = entries.get(name);
-            if (entry != null && entry.generation == generation) {
-                entry.referenceCount++;
-                entry.hasBeenUsed = true;
-                entry.lastUseNanoTime = node.scheduler().getNanoTime();
-                return entry;
-            }
-        }
+    /** Returns null unless the index is resident. */
+    private synchronized @Nullable Entry tryAcquireEntry(String name) {
+        Entry entry = entries.get(name);
         if (entry != null) {
-            // An open shard keeps reading a damaged file after a repair has replaced it.
-            evictEntry(entry);
+            entry.userCount++;
         }
-        return null;
+        return entry;
     }
 
-    /** Opens shard {@code name}, unless its entry is no longer {@code replaced}. */
-    private void openShard(String name, Scheduler.WorkClass workClass, @Nullable Entry replaced) {
-        openings.computeShared(name, () -> {
-            if (!Objects.equals(findEntry(name), replaced)) {
-                return false;
-            }
-            evictLeastRecentlyUsed();
-            long generation = store.getGeneration(name);
-            Entry entry = store.openBlob(name, workClass, source -> openEntry(name, generation, source));
-            Entry previous;
+    private synchronized void releaseEntry(Entry entry) {
+        entry.userCount--;
+        entry.lastUseNanoTime = node.scheduler().getNanoTime();
+    }
+
+    /** Reads index {@code name}, and returns its acquired entry. */
+    private Entry loadEntry(String name, Scheduler.WorkClass workClass) {
+        long estimatedBytes = estimateBytes(name);
+        long insertedBytes = 0;
+        addResidentBytes(estimatedBytes);
+        try {
+            ShardIndex shard = store.streamBlob(name, workClass, source -> ShardIndex.open(source, name));
             synchronized (this) {
-                previous = entries.put(name, entry);
-                if (replaced != null) {
-                    entry.hasBeenUsed = true;
-                    entry.lastUseNanoTime = replaced.lastUseNanoTime;
-                }
+                insertedBytes = entries.containsKey(name) ? 0 : shard.getMemoryBytes();
+                Entry entry = entries.computeIfAbsent(name, _ -> new Entry(name, shard));
+                entry.userCount++;
+                return entry;
             }
-            if (previous != null) {
-                releaseEntry(previous);
-            }
-            return true;
-        });
+        } finally {
+            addResidentBytes(insertedBytes - estimatedBytes);
+        }
     }
 
-    private void evictLeastRecentlyUsed() {
-        for (Entry entry; (entry = findEvictableEntry()) != null; ) {
-            evictEntry(entry);
-        }
-        if (getResidentBytes() > budgetBytes + MAX_EXCESS_BYTES) {
+    private void makeRoom(long byteCount) {
+        evictIdleStandbyEntries(byteCount);
+        evictEntries(entry -> !roles.isPreferred(entry.name), () -> residentBytes.get() + byteCount > budgetBytes);
+        evictEntries(_ -> true, () -> residentBytes.get() > budgetBytes);
+        if (residentBytes.get() > budgetBytes + MAX_EXCESS_BYTES) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
                     "the shards in use on " + node.getName() + " exceed its cache of " + budgetBytes + " bytes");
         }
     }
 
-    private synchronized @Nullable Entry findEvictableEntry() {
-        return residentBytes <= budgetBytes
-                ? null
-                : entries.values().stream()
-                        .filter(entry -> entry.referenceCount == 1 && entry.hasBeenUsed)
-                        .min(Comparator.comparingLong(entry -> entry.lastUseNanoTime))
-                        .orElse(null);
+    private void evictIdleStandbyEntries(long requiredBytes) {
+        evictEntries(
+                entry -> isIdle(entry) && !roles.isPreferred(entry.name),
+                () -> !fitsShare(requiredBytes, STANDBY_KEEP_SHARE));
     }
 
-    private Entry openEntry(String name, long generation, ByteSource source) throws IOException {
-        // The full codes take at most a sixth of a file. They are counted while they load.
-        long codeBytes = source.getSize() / 6;
-        boolean isResident;
-        synchronized (this) {
-            isResident = fitsCodes(name, codeBytes);
-            residentBytes += isResident ? codeBytes : 0;
-        }
-        try {
-            Shard shard = Shard.open(source, name, isResident);
-            addResidentBytes(shard.getMemoryBytes());
-            return new Entry(name, generation, shard, isResident, codeBytes);
-        } finally {
-            addResidentBytes(isResident ? -codeBytes : 0);
-        }
-    }
-
-    private void evictEntry(Entry entry) {
-        boolean wasCached;
-        synchronized (this) {
-            wasCached = entries.remove(entry.name, entry);
-        }
-        if (wasCached) {
-            releaseEntry(entry);
-        }
-    }
-
-    private void releaseEntry(Entry entry) {
-        synchronized (this) {
-            if (--entry.referenceCount > 0) {
-                return;
+    /** Evicts the unused entries that match {@code filter}, least recently used first, while {@code condition} holds. */
+    private void evictEntries(Predicate<Entry> filter, BooleanSupplier condition) {
+        for (Entry entry : listEntriesByLastUse()) {
+            if (condition.getAsBoolean() && filter.test(entry) && removeUnusedEntry(entry)) {
+                addResidentBytes(-entry.shard.getMemoryBytes());
             }
         }
-        addResidentBytes(-entry.shard.getMemoryBytes());
-        // The file is only read, so a failure to close it has no effect.
-        node.scheduler().startWork(Scheduler.WorkClass.DISK, () -> {
-            entry.shard.close();
-            return true;
-        });
     }
 
-    private synchronized @Nullable Entry findEntry(String name) {
-        return entries.get(name);
+    private synchronized List<Entry> listEntriesByLastUse() {
+        return entries.values().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.lastUseNanoTime))
+                .toList();
     }
 
-    private synchronized List<Entry> listEntries() {
-        return List.copyOf(entries.values());
+    private synchronized boolean removeUnusedEntry(Entry entry) {
+        return entry.userCount == 0 && entries.remove(entry.name, entry);
     }
 
-    private synchronized long getResidentBytes() {
-        return residentBytes;
+    private synchronized boolean isResident(String name) {
+        return entries.containsKey(name);
     }
 
-    /** Shrinking the reservation can start waiting searches, so it happens outside the monitor. */
+    private synchronized boolean isIdle(Entry entry) {
+        return node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
+    }
+
+    private boolean fitsShare(long addedBytes, double share) {
+        long totalBytes = residentBytes.get() + addedBytes;
+        return totalBytes <= budgetBytes * share && reservation.canResize(totalBytes);
+    }
+
+    private long estimateBytes(String name) {
+        return ShardIndex.estimateMemoryBytes(store.getSize(name));
+    }
+
+    /** Shrinking the reservation can start waiting searches, so the caller must not hold the monitor. */
     private void addResidentBytes(long byteCount) {
-        synchronized (this) {
-            residentBytes += byteCount;
-        }
+        residentBytes.addAndGet(byteCount);
         long reportedBytes;
         do {
-            reportedBytes = getResidentBytes();
+            reportedBytes = residentBytes.get();
             reservation.forceResize(reportedBytes);
-        } while (reportedBytes != getResidentBytes());
+        } while (reportedBytes != residentBytes.get());
     }
 
+    /** The mutable fields are guarded by the cache. */
     private static final class Entry {
         private final String name;
-        private final long generation;
-        private final Shard shard;
-        private final boolean isResident;
-        private final long codeBytes;
-        /** Counts the cache's own reference and the running searches. Guarded by the cache. */
-        private int referenceCount = 1;
+        private final ShardIndex shard;
+        private int userCount;
+        private long lastUseNanoTime;
 
-        /** Protects a new entry from eviction until the search that opened it has acquired it. Guarded by the cache. */
-        private boolean hasBeenUsed;
-
-        private volatile long lastUseNanoTime;
-
-        Entry(String name, long generation, Shard shard, boolean isResident, long codeBytes) {
+        Entry(String name, ShardIndex shard) {
             this.name = name;
-            this.generation = generation;
             this.shard = shard;
-            this.isResident = isResident;
-            this.codeBytes = codeBytes;
         }
     }
 }

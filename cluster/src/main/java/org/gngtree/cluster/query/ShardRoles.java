@@ -1,14 +1,21 @@
 package org.gngtree.cluster.query;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Determines which of this worker's shards queries will reach, and thus what is worth its memory. Thread-safe. */
 public final class ShardRoles {
+    /** The rank of a file that no query reaches on this worker. */
+    static final int NO_RANK = -1;
+
     private final NodeContext node;
     private final Set<String> builtNames = ConcurrentHashMap.newKeySet();
 
@@ -30,7 +37,7 @@ public final class ShardRoles {
     /** Returns whether shard {@code name} belongs to a latest version or to a running build. */
     boolean isCurrent(String name) {
         Catalog catalog = node.getCatalog();
-        return isInLatestVersion(catalog, name) || catalog.isOwnerActive(BlobNames.getOwnerId(name));
+        return findLatestVersion(catalog, name).isPresent() || catalog.isOwnerActive(BlobNames.getOwnerId(name));
     }
 
     boolean isPublished(String name) {
@@ -39,18 +46,48 @@ public final class ShardRoles {
 
     /** Returns whether this worker is the first healthy replica of shard {@code name} of a latest or upcoming version. */
     boolean isPreferred(String name) {
-        Catalog catalog = node.getCatalog();
-        Blob blob = catalog.blobs().get(name);
-        return blob == null
-                ? builtNames.contains(name)
-                : isInLatestVersion(catalog, name)
-                        && node.peers().orderByHealth(blob.replicas()).indexOf(node.getName()) == 0;
+        return getReplicaRank(name) == 0;
     }
 
-    private static boolean isInLatestVersion(Catalog catalog, String name) {
+    /** Returns how many replicas of shard {@code name} a query of the latest version tries before this worker, or {@link #NO_RANK}. */
+    int getReplicaRank(String name) {
+        Catalog catalog = node.getCatalog();
+        Blob blob = catalog.blobs().get(name);
+        if (blob == null) {
+            return builtNames.contains(name) ? 0 : NO_RANK;
+        }
+        return findLatestVersion(catalog, name).isPresent() ? getReplicaRank(blob) : NO_RANK;
+    }
+
+    /** Returns the index of this worker among the replicas of {@code blob} in the order of their health, or {@link #NO_RANK}. */
+    int getReplicaRank(Blob blob) {
+        return node.peers().orderByHealth(blob.replicas()).indexOf(node.getName());
+    }
+
+    /** Returns whether the catalog lists this worker first for shard {@code name} of a latest version with row files. */
+    boolean needsRowFile(String name) {
+        Catalog catalog = node.getCatalog();
+        Blob blob = catalog.blobs().get(name);
+        return blob != null
+                && blob.replicas().indexOf(node.getName()) == 0
+                && findLatestVersion(catalog, name)
+                        .filter(version -> usesRowFiles(catalog, version))
+                        .isPresent();
+    }
+
+    static boolean usesRowFiles(Catalog catalog, Version version) {
+        return catalog.requireBuild(version.buildId()).specification().plan().rowFiles() != ExecutionPlan.RowFiles.NONE;
+    }
+
+    static Stream<Version> streamLatestVersions(Catalog catalog) {
+        return catalog.datasets().values().stream().flatMap(dataset -> dataset.findLatestVersion().stream());
+    }
+
+    /** Returns the latest version that file {@code name} belongs to. */
+    private static Optional<Version> findLatestVersion(Catalog catalog, String name) {
         long buildId = BlobNames.getOwnerId(name);
-        return catalog.datasets().values().stream()
-                .flatMap(dataset -> dataset.findLatestVersion().stream())
-                .anyMatch(version -> version.buildId() == buildId);
+        return streamLatestVersions(catalog)
+                .filter(version -> version.buildId() == buildId)
+                .findFirst();
     }
 }

@@ -35,7 +35,6 @@ public final class VersionLoader {
     private final ManifestCache manifests;
     private final ShardCache shards;
     private final ShardRoles roles;
-    private final RowPreloader rowPreloader;
 
     public VersionLoader(
             NodeContext node, BlobStore store, ManifestCache manifests, ShardCache shards, ShardRoles roles) {
@@ -44,7 +43,6 @@ public final class VersionLoader {
         this.manifests = manifests;
         this.shards = shards;
         this.roles = roles;
-        rowPreloader = new RowPreloader(node, store, roles);
         node.rpc().registerHandler(LOAD, this::loadLocalFiles);
         node.rpc()
                 .registerHandler(
@@ -52,7 +50,7 @@ public final class VersionLoader {
                         revision -> node.catalogClient().awaitRevision(revision).revision());
     }
 
-    /** Loads the manifest on all nodes and each shard on its replicas. Returns the files that each node confirms. */
+    /** Loads the manifest on all nodes and each index on its first healthy replica. Returns the files that each node confirms. */
     public Map<String, Set<String>> loadVersion(Blob manifest, List<Blob> shardBlobs) {
         Map<String, List<Blob>> shardsByNode = new HashMap<>();
         for (Blob shard : shardBlobs) {
@@ -89,7 +87,6 @@ public final class VersionLoader {
                     .ifPresent(version -> Tasks.tryAction(
                             "Loading a manifest", () -> manifests.getManifest(catalog, version.buildId())));
         }
-        rowPreloader.preloadRows();
     }
 
     private <Q, R> SortedMap<String, R> callReachableNodes(
@@ -112,7 +109,12 @@ public final class VersionLoader {
             names.add(manifest.name());
         }
         for (Blob shard : request.shards()) {
-            if (store.hasBlob(shard) && shards.loadShard(shard.name())) {
+            if (store.hasBlob(shard) && roles.getReplicaRank(shard) == 0) {
+                roles.markBuiltShard(shard.name());
+                shards.preloadShard(shard.name());
+            }
+            // The other replicas were checksummed on receipt. A load that fails marks its file as damaged.
+            if (store.hasBlob(shard)) {
                 names.add(shard.name());
             }
         }

@@ -14,6 +14,9 @@ public record HedgePolicy(Duration minDelay, double medianFactor, Duration maxDe
     /** For build calls whose receiver forwards them. It gives the receiver's own hedging time to succeed. */
     public static final HedgePolicy FORWARDED_BUILD = new HedgePolicy(Duration.ofSeconds(10), 8, Duration.ofMinutes(5));
 
+    /** For calls that queue behind builds and each other, where a duplicate would repeat seconds of work. */
+    public static final HedgePolicy LARGE_QUERY = new HedgePolicy(Duration.ofSeconds(5), 4, Duration.ofSeconds(10));
+
     /** Returns the delay in nanoseconds, given the durations of the finished ones among {@code callCount} calls. */
     public long getDelayNanos(List<Long> finishedNanos, int callCount) {
         if (finishedNanos.isEmpty() || finishedNanos.size() < callCount / 2) {

@@ -39,6 +39,8 @@ public final class Scatter<I, R> {
     private int maxGroupCount = Integer.MAX_VALUE;
     private BooleanSupplier hedgeBudget = () -> true;
     private @Nullable CompletableFuture<?> abortSignal;
+    private @Nullable Function<I, String> itemDescriber;
+    private boolean hedgesSubstitutesEarly = true;
 
     /**
      * Creates a scatter.
@@ -76,9 +78,24 @@ public final class Scatter<I, R> {
         return this;
     }
 
+    /**
+     * Hedges a substitute only after the policy's maximum delay. It may have to load its items first, which the next replica
+     * would have to do as well. Returns this scatter.
+     */
+    public Scatter<I, R> delayRepeatedHedging() {
+        hedgesSubstitutesEarly = false;
+        return this;
+    }
+
     /** Stops waiting for replies once {@code signal} fails, and throws its error. Returns this scatter. */
     public Scatter<I, R> abortOn(CompletableFuture<?> signal) {
         abortSignal = signal;
+        return this;
+    }
+
+    /** Makes errors name the item that no replica could serve. Returns this scatter. */
+    public Scatter<I, R> describeItemsWith(Function<I, String> describer) {
+        itemDescriber = describer;
         return this;
     }
 
@@ -134,6 +151,11 @@ public final class Scatter<I, R> {
         private boolean isCovered;
         private @Nullable ApiException callError;
 
+        /** If a substitute has failed, the item that had no replica left, and the last error with which a replica replied. */
+        private @Nullable I failedItem;
+
+        private @Nullable ApiException substituteError;
+
         Group(String node, List<I> items, Set<String> excludedNodes, @Nullable Group parent) {
             this.node = node;
             this.items = items;
@@ -155,6 +177,9 @@ public final class Scatter<I, R> {
         private int topGroupCount;
         private int coveredCount;
 
+        /** The item for which {@link #startGroups} has last found no replica. */
+        private @Nullable I exhaustedItem;
+
         Execution(Consumer<R> sink) {
             this.sink = sink;
         }
@@ -165,7 +190,7 @@ public final class Scatter<I, R> {
             }
             topGroupCount = startGroups(items, Set.of(), null);
             if (topGroupCount == 0) {
-                throw new ApiException(ErrorCode.UNAVAILABLE, "a required file has no replica on any worker");
+                throw createError(ErrorCode.UNAVAILABLE, exhaustedItem, "a required file has no replica on any worker");
             }
             if (topGroupCount > maxGroupCount) {
                 Collections.rotate(waitingGroups, (int) scheduler.getRandomLong());
@@ -189,6 +214,7 @@ public final class Scatter<I, R> {
                         .filter(replica -> !excludedNodes.contains(replica))
                         .findFirst();
                 if (node.isEmpty()) {
+                    exhaustedItem = item;
                     return 0;
                 }
                 itemsByNode
@@ -278,6 +304,7 @@ public final class Scatter<I, R> {
             group.isSubstituted = true;
             group.pendingSubstituteCount = startGroups(group.items, excludedNodes, group);
             group.hasFailedSubstitute = group.pendingSubstituteCount == 0;
+            group.failedItem = exhaustedItem;
             releaseSlot(group);
         }
 
@@ -286,11 +313,27 @@ public final class Scatter<I, R> {
             if (error == null || !group.hasFailedSubstitute) {
                 return;
             }
+            // That a node is unreachable does not explain why its substitutes failed.
+            boolean isUnreachable = Rpc.isUnreachable(error);
+            ApiException substituteError = group.substituteError;
             if (group.parent == null) {
-                throw new ApiException(error.getCode(), String.valueOf(error.getMessage()));
+                String suffix = isUnreachable && substituteError != null
+                        ? "; another replica replied: " + substituteError.getMessage()
+                        : "";
+                throw createError(error.getCode(), group.failedItem, error.getMessage() + suffix);
             }
             group.parent.hasFailedSubstitute = true;
+            group.parent.failedItem = group.failedItem;
+            group.parent.substituteError = isUnreachable ? substituteError : error;
             propagateFailure(group.parent);
+        }
+
+        private ApiException createError(ErrorCode code, @Nullable I item, String cause) {
+            return new ApiException(
+                    code,
+                    item == null || itemDescriber == null
+                            ? cause
+                            : "no replica can serve " + itemDescriber.apply(item) + ": " + cause);
         }
 
         private void hedgeGroups() {
@@ -299,8 +342,9 @@ public final class Scatter<I, R> {
             groups.removeIf(group -> group.isSubstituted || !group.isNeeded());
             for (Group group : List.copyOf(groups)) {
                 long elapsedNanos = nanoTime - group.startNanoTime;
+                boolean mayHedgeEarly = hedgesSubstitutesEarly || group.excludedNodes.isEmpty();
                 if (elapsedNanos > hedgePolicy.maxDelay().toNanos()
-                        || (elapsedNanos > delayNanos && hedgeBudget.getAsBoolean())) {
+                        || (mayHedgeEarly && elapsedNanos > delayNanos && hedgeBudget.getAsBoolean())) {
                     substituteGroup(group);
                 }
             }

@@ -67,6 +67,16 @@ public final class BlobStore {
         return intactFiles.hasFile(blob.name(), blob.size());
     }
 
+    /** Returns whether file {@code name} is present and has not failed a read. */
+    public boolean isIntact(String name) {
+        return intactFiles.getSize(name) >= 0;
+    }
+
+    /** Returns the size of file {@code name}, or 0 unless it is intact. */
+    public long getSize(String name) {
+        return Math.max(0, intactFiles.getSize(name));
+    }
+
     /** Returns a number that changes when file {@code name} is replaced, deleted or found damaged. */
     public long getGeneration(String name) {
         return intactFiles.getGeneration(name);

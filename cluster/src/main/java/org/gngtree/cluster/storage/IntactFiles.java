@@ -35,7 +35,12 @@ final class IntactFiles {
     }
 
     boolean hasFile(String name, long size) {
-        return entries.getOrDefault(name, ABSENT).size() == size;
+        return getSize(name) == size;
+    }
+
+    /** Returns -1 if file {@code name} is not listed. */
+    long getSize(String name) {
+        return entries.getOrDefault(name, ABSENT).size();
     }
 
     long getGeneration(String name) {

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.SearchQueue;
+import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.junit.jupiter.api.Test;
 

@@ -97,6 +97,24 @@ class ScatterTest {
     }
 
     @Test
+    void errorNamesTheItemAndTheReplyOfAReachableReplica() {
+        Scatter<Integer, Integer> scatter =
+                new Scatter<>(scheduler, POLICY, _ -> List.of("a", "b", "c"), (node, items) -> {
+                    if (!node.equals("b")) {
+                        throw createUnreachableError();
+                    }
+                    if (items.contains(17)) {
+                        throw new ApiException(ErrorCode.UNAVAILABLE, "damaged");
+                    }
+                    return items.size();
+                });
+
+        assertThatThrownBy(
+                        () -> scatter.describeItemsWith(item -> "item " + item).collectReplies(ITEMS))
+                .hasMessage("no replica can serve item 17: unreachable; another replica replied: damaged");
+    }
+
+    @Test
     void broadcastOmitsFailedAndStragglingNodes() {
         HedgePolicy policy = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofSeconds(30));
         Map<String, Integer> replies = Broadcast.callEach(scheduler, policy, List.of("ok", "failed", "slow"), node -> {

@@ -3,6 +3,7 @@ package org.gngtree.core.io;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
@@ -14,6 +15,9 @@ import org.gngtree.core.data.CorruptDataException;
 public final class RecordReader {
     /** A read of this size stays in the L2 cache while it is verified and decoded. */
     private static final int MAX_READ_SIZE = 256 * 1024;
+
+    /** Copying a gap of one page costs about as much as another system call. */
+    private static final int MAX_GAP_SIZE = 4096;
 
     private byte[] bytes = {};
     private ByteBuffer buffer = Buffers.wrap(bytes);
@@ -69,5 +73,29 @@ public final class RecordReader {
     /** Returns the bytes of the last load and at least eight more. Only located records are verified. */
     public byte[] getBytes() {
         return bytes;
+    }
+
+    /**
+     * Passes the float32 values of each of the ascending {@code records}, which may repeat, and its index in that array to
+     * {@code visitor}. The next record overwrites the values. Records that are close to each other share one read.
+     */
+    public void visitRows(ByteSource source, BlockLayout layout, int[] records, ObjIntConsumer<float[]> visitor)
+            throws IOException {
+        float[] values = new float[layout.recordSize() / Float.BYTES];
+        int maxDistance = 1 + MAX_GAP_SIZE / layout.recordSize();
+        int maxLoadCount = getMaxLoadCount(layout);
+        for (int index = 0; index < records.length; ) {
+            int end = index + 1;
+            while (end < records.length
+                    && Integer.compareUnsigned(records[end] - records[end - 1], maxDistance) <= 0
+                    && records[end] - records[index] < maxLoadCount) {
+                end++;
+            }
+            loadRecords(source, layout, records[index], records[end - 1] + 1);
+            for (; index < end; index++) {
+                FloatCodec.decodeFloats(bytes, locateRecord(records[index]), values, 0, values.length);
+                visitor.accept(values, index);
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ObjIntConsumer;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
@@ -98,6 +99,12 @@ public final class ChunkFile implements Closeable {
             }
         }
         spareReader.set(reader);
+    }
+
+    /** Reads scattered rows; see {@link RecordReader#visitRows}. */
+    public void visitRows(int[] rows, ObjIntConsumer<float[]> visitor) throws IOException {
+        // The spare reader is not used, because its buffer would stay with each of many open files.
+        new RecordReader().visitRows(source, layout, rows, visitor);
     }
 
     /** Closes the source. */

@@ -39,6 +39,22 @@ class ChunkFileTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,1,3", "5001,64,20", "5001,64,8000", "70,2048,100"})
+    void visitsSparseDenseAndRepeatedRows(int rowCount, int dimension, int visitCount) throws IOException {
+        SplittableRandom random = new SplittableRandom(visitCount);
+        float[] values = InputKind.WHOLE_RANGE.generateValues(random, rowCount, dimension);
+        int[] rows = random.ints(visitCount, 0, rowCount).sorted().toArray();
+        float[][] visited = new float[visitCount][];
+
+        openChunk(writeChunk("a", dimension, values)).visitRows(rows, (row, index) -> visited[index] = row.clone());
+
+        for (int index = 0; index < visitCount; index++) {
+            assertThat(visited[index])
+                    .isEqualTo(Arrays.copyOfRange(values, rows[index] * dimension, (rows[index] + 1) * dimension));
+        }
+    }
+
     @Test
     void detectsEveryFlippedByteAndEveryWrongLength() throws IOException {
         byte[] file = writeChunk(

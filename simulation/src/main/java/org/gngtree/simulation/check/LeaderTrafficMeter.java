@@ -30,7 +30,7 @@ public final class LeaderTrafficMeter implements ClusterListener {
         trace.addToCounter(
                 "measured build: shards",
                 cluster.getCommittedCatalog().blobs().keySet().stream()
-                        .filter(BlobKind.SHARD::matchesName)
+                        .filter(BlobKind.INDEX::matchesName)
                         .count());
         trafficByMethod.forEach((method, traffic) -> {
             for (String label : List.of("all methods", method)) {

@@ -201,7 +201,7 @@ public final class Faults {
 
     private @Nullable Runnable destroyShard() {
         List<String> shardNames = cluster.getCommittedCatalog().blobs().keySet().stream()
-                .filter(BlobKind.SHARD::matchesName)
+                .filter(BlobKind.INDEX::matchesName)
                 .toList();
         if (shardNames.isEmpty()) {
             return null;

@@ -43,7 +43,11 @@ public final class BuildClient {
                         random.drawElement(List.of(ExecutionPlan.Shuffle.values())),
                         random.drawElement(List.of(ExecutionPlan.Replication.values())),
                         random.drawElement(List.of(ExecutionPlan.RowFiles.values())));
-        BuildRequest request = new BuildRequest(random.nextLong(), partitionCount, leafSize, plan);
+        return submitBuild(dataset, new BuildRequest(random.nextLong(), partitionCount, leafSize, plan));
+    }
+
+    /** Submits {@code request} and returns the id of the build. */
+    public long submitBuild(DatasetHistory dataset, BuildRequest request) {
         String key = "build-" + keyCount++;
         long minRowCount = dataset.getAcknowledgedRowCount();
         BuildStatus status = client.callWithRetries(key, api -> api.submitBuild(dataset.getName(), request, key));

@@ -57,6 +57,11 @@ public final class QueryClient {
         return QueryRequest.createBox(lower, upper);
     }
 
+    /** Returns a query whose answer has the distance of every row, so that it needs all full rows. */
+    public QueryRequest createFullRadiusQuery() {
+        return QueryRequest.createRadius(new float[dataset.getDimension()], Double.MAX_VALUE);
+    }
+
     /** Sends a query with random version constraints to a random node, and accepts any justified error. */
     void sendRandomQuery() {
         long version = dataset.getAcknowledgedVersion();

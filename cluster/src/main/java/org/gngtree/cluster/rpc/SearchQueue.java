@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.rpc;
 
 import java.time.Duration;
 import java.util.SortedMap;
@@ -12,7 +12,7 @@ import org.gngtree.cluster.runtime.Scheduler;
  * Admits the searches of one class on a worker. It refuses at once while an earlier search has waited too long for a
  * thread, which measures the queued work whatever the data and the queries are. Thread-safe.
  */
-final class SearchQueue {
+public final class SearchQueue {
     private final Scheduler scheduler;
     private final Scheduler.WorkClass workClass;
     private final Duration maxWait;
@@ -22,14 +22,14 @@ final class SearchQueue {
 
     private long nextTicket;
 
-    SearchQueue(Scheduler scheduler, Scheduler.WorkClass workClass, Duration maxWait) {
+    public SearchQueue(Scheduler scheduler, Scheduler.WorkClass workClass, Duration maxWait) {
         this.scheduler = scheduler;
         this.workClass = workClass;
         this.maxWait = maxWait;
     }
 
     /** Starts {@code search} as {@link Scheduler#startWork} does. */
-    <T> CompletableFuture<T> startSearch(Scheduler.Work<T> search) {
+    public <T> CompletableFuture<T> startSearch(Scheduler.Work<T> search) {
         long ticket = issueTicket();
         return scheduler.startWork(workClass, () -> {
             removeTicket(ticket);
@@ -38,7 +38,7 @@ final class SearchQueue {
     }
 
     /** Throws {@link ErrorCode#OVERLOADED} if a new request must be refused. */
-    synchronized void checkAdmission() {
+    public synchronized void checkAdmission() {
         long nanoTime = scheduler.getNanoTime();
         if (!arrivalNanoTimes.isEmpty()
                 && nanoTime - arrivalNanoTimes.firstEntry().getValue() > maxWait.toNanos()) {

@@ -1,36 +1,50 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.membership;
 
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 
 /**
- * For each version that this node has recently searched through relays or as a relay, a catalog that lists its shards.
+ * For each recently recorded version, a catalog that lists its shards and its input.
  * A retired version leaves the catalog at once, but its files outlast the queries that are still running. Thread-safe.
  */
-final class RecentCatalogs {
+public final class RecentCatalogs {
     private final Scheduler scheduler;
     private final Map<BuildKey, Entry> entries = new ConcurrentHashMap<>();
 
-    RecentCatalogs(Scheduler scheduler) {
+    public RecentCatalogs(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     /** Keeps {@code catalog}, which retains the version of {@code build}, for at least the query timeout. */
-    void recordCatalog(BuildKey build, Catalog catalog) {
+    public void recordCatalog(BuildKey build, Catalog catalog) {
+        entries.put(build, new Entry(catalog, scheduler.getNanoTime()));
+        removeExpiredEntries();
+    }
+
+    /** Like {@link #recordCatalog}, for every version that {@code catalog} retains. */
+    public void recordVersions(Catalog catalog) {
+        Entry entry = new Entry(catalog, scheduler.getNanoTime());
+        for (Dataset dataset : catalog.datasets().values()) {
+            dataset.versions().forEach(version -> entries.put(catalog.getBuildKey(version.buildId()), entry));
+        }
+        removeExpiredEntries();
+    }
+
+    private void removeExpiredEntries() {
         long nanoTime = scheduler.getNanoTime();
-        entries.put(build, new Entry(catalog, nanoTime));
         for (BuildKey key : entries.keySet()) {
             entries.computeIfPresent(
                     key, (_, entry) -> nanoTime - entry.nanoTime > Deadline.MAX_TIMEOUT.toNanos() ? null : entry);
         }
     }
 
-    Optional<Catalog> findCatalog(BuildKey build) {
+    public Optional<Catalog> findCatalog(BuildKey build) {
         return Optional.ofNullable(entries.get(build)).map(Entry::catalog);
     }
 

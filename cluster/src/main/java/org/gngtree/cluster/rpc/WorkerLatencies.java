@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.rpc;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,15 +8,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.runtime.Scheduler;
 
 /** The timing of this node's search calls, which selects replicas and the hedging delay. Thread-safe. */
-final class WorkerLatencies {
-    static final HedgePolicy BASE_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
+public final class WorkerLatencies {
+    public static final HedgePolicy BASE_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
 
     /** A relay hedges its own calls first, and a duplicate repeats the work of a whole group. */
-    static final HedgePolicy RELAY_HEDGE = new HedgePolicy(Duration.ofMillis(150), 4, Duration.ofMillis(450));
+    public static final HedgePolicy RELAY_HEDGE = new HedgePolicy(Duration.ofMillis(150), 4, Duration.ofMillis(450));
 
     private static final int SAMPLE_COUNT = 32;
 
@@ -37,13 +36,13 @@ final class WorkerLatencies {
     private int hedgeCredit = MAX_SAVED_HEDGE_COUNT * CALLS_PER_HEDGE;
     private volatile long medianNanos;
 
-    WorkerLatencies(Scheduler scheduler, HedgePolicy basePolicy) {
+    public WorkerLatencies(Scheduler scheduler, HedgePolicy basePolicy) {
         this.basePolicy = basePolicy;
         this.scheduler = scheduler;
     }
 
     /** Runs {@code call}, which sends {@code probeCount} probes to {@code worker}, and records its timing. */
-    <T> CompletableFuture<T> timeCall(String worker, int probeCount, Supplier<CompletableFuture<T>> call) {
+    public <T> CompletableFuture<T> timeCall(String worker, int probeCount, Supplier<CompletableFuture<T>> call) {
         long startNanoTime = scheduler.getNanoTime();
         progressByWorker.merge(
                 worker, new Progress(1, startNanoTime), (old, _) -> new Progress(old.pendingCount + 1, old.nanoTime));
@@ -58,14 +57,14 @@ final class WorkerLatencies {
     }
 
     /** Returns whether the budget allows one more hedge, and charges it. */
-    synchronized boolean tryAcquireHedge() {
+    public synchronized boolean tryAcquireHedge() {
         boolean isAllowed = hedgeCredit >= CALLS_PER_HEDGE;
         hedgeCredit -= isAllowed ? CALLS_PER_HEDGE : 0;
         return isAllowed;
     }
 
     /** Returns a policy whose delays grow with the median call, so that hedging does not multiply an overload. */
-    HedgePolicy createHedgePolicy(int probeCount) {
+    public HedgePolicy createHedgePolicy(int probeCount) {
         double factor = computeDelayFactor(probeCount);
         long maxDelayNanos = Math.clamp(4 * medianNanos, basePolicy.maxDelay().toNanos(), MAX_HEDGE_NANOS);
         return new HedgePolicy(
@@ -78,7 +77,7 @@ final class WorkerLatencies {
      * Moves the workers that have stopped replying to the end. The order is kept otherwise, so all nodes read a shard's
      * rows from its first replica, and only a third of a worker's files compete for its page cache.
      */
-    List<String> orderReplicas(List<String> replicas) {
+    public List<String> orderReplicas(List<String> replicas) {
         List<String> ordered = new ArrayList<>(replicas.size());
         int responsiveCount = 0;
         for (String worker : replicas) {

@@ -1,0 +1,116 @@
+package org.gngtree.cluster.query;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rows.InputRows;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.rows.RowFileAssembler;
+import org.gngtree.core.shard.ShardIndex;
+
+/**
+ * Rewrites the row files that this worker lacks for the shards that it answers for, from the input chunks and at the lowest
+ * priority. Nothing waits for it: searches read from the chunks meanwhile. Used by one thread.
+ */
+public final class RowFileRefiller {
+    /** Outlasts a builder's own write and a temporary placement. It is also the pause after a failed attempt. */
+    private static final Duration REFILL_DELAY = Duration.ofSeconds(30);
+
+    /** The fetched rows, the assembler's copy, and two copies of their encoded form. */
+    private static final int BATCH_COPY_COUNT = 4;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ShardCache shards;
+    private final ShardRoles roles;
+    private final InputRows inputRows;
+
+    /** When each index file was first seen without its row file. */
+    private final Map<String, Long> missingNanoTimes = new HashMap<>();
+
+    public RowFileRefiller(
+            NodeContext node, BlobStore store, ShardCache shards, ShardRoles roles, InputRows inputRows) {
+        this.node = node;
+        this.store = store;
+        this.shards = shards;
+        this.roles = roles;
+        this.inputRows = inputRows;
+    }
+
+    /** Refills the row files that have been missing for the delay, one at a time. */
+    public void refillRowFiles() {
+        SortedSet<String> indexNames = store.listIntactNames();
+        indexNames.removeIf(name -> !BlobKind.INDEX.matchesName(name) || !lacksRowFile(name));
+        missingNanoTimes.keySet().retainAll(indexNames);
+        for (String name : indexNames) {
+            long missingNanoTime =
+                    missingNanoTimes.computeIfAbsent(name, _ -> node.scheduler().getNanoTime());
+            if (node.tasks().hasElapsed(missingNanoTime, REFILL_DELAY) && lacksRowFile(name)) {
+                missingNanoTimes.remove(name);
+                Tasks.tryAction(
+                        "Refilling the rows of " + name,
+                        () -> shards.useShards(List.of(name), open -> writeRowFile(name, open.getFirst())));
+            }
+        }
+    }
+
+    private boolean lacksRowFile(String indexName) {
+        return !store.isIntact(BlobNames.getSiblingName(indexName, BlobKind.ROWS)) && roles.needsRowFile(indexName);
+    }
+
+    /** Returns false if the file has become unnecessary meanwhile. */
+    private boolean writeRowFile(String indexName, ShardIndex shard) {
+        String rowsName = BlobNames.getSiblingName(indexName, BlobKind.ROWS);
+        BuildKey build = node.getCatalog().getBuildKey(BlobNames.getOwnerId(indexName));
+        long rowBytes = (long) shard.getDimension() * Float.BYTES;
+        int batchRowCount =
+                Math.clamp(node.settings().transferBytes() / (rowBytes + Long.BYTES), 1, shard.getRowCount());
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (var _ = node.memory()
+                        .reserveBytes(
+                                MemoryPool.BACKGROUND_SEARCHES,
+                                BATCH_COPY_COUNT * (rowBytes + Long.BYTES) * batchRowCount);
+                TemporaryFile file = store.createTemporaryFile(rowBytes * shard.getRowCount())) {
+            RowFileAssembler assembler =
+                    runStep(file, output, () -> new RowFileAssembler(output, rowsName, shard.getSummary()));
+            for (int row = 0; row < shard.getRowCount(); row += batchRowCount) {
+                if (!lacksRowFile(indexName)) {
+                    return false;
+                }
+                int remainingRowCount = shard.getRowCount() - row;
+                RowBlock rows =
+                        inputRows.readRows(build, shard.getIds(row, Math.min(batchRowCount, remainingRowCount)));
+                runStep(file, output, () -> {
+                    assembler.addRows(rows);
+                    if (remainingRowCount <= batchRowCount) {
+                        assembler.finishFile();
+                    }
+                    return true;
+                });
+            }
+            file.commitAs(rowsName);
+            return true;
+        }
+    }
+
+    /** Runs {@code step} as background work, and moves what it has written from {@code output} to {@code file}. */
+    private <T> T runStep(TemporaryFile file, ByteArrayOutputStream output, Scheduler.Work<T> step) {
+        T result = node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, step);
+        file.appendBytes(ByteBuffer.wrap(output.toByteArray()));
+        output.reset();
+        return result;
+    }
+}

@@ -1,0 +1,59 @@
+package org.gngtree.cluster.rows;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.membership.NodeContext;
+
+/** Finds the chunks that hold the rows of one build's input, and the workers that store them. Thread-safe. */
+public final class ChunkLocator {
+    private final NodeContext node;
+    private final Catalog catalog;
+    private final Dataset dataset;
+
+    /** Creates a locator from a {@code catalog} that lists the whole input of build {@code buildId}. */
+    public ChunkLocator(NodeContext node, Catalog catalog, long buildId) {
+        this.node = node;
+        this.catalog = catalog;
+        dataset = catalog.requireDataset(
+                catalog.requireBuild(buildId).specification().dataset());
+    }
+
+    int getDimension() {
+        return dataset.dimension();
+    }
+
+    /** Splits ascending ids, which may repeat, at the boundaries of chunks. */
+    public List<IdRange> groupByChunk(long[] sortedIds) {
+        List<IdRange> ranges = new ArrayList<>();
+        for (int index = 0; index < sortedIds.length; ) {
+            int start = index;
+            Chunk chunk = dataset.input().findChunk(sortedIds[start]);
+            while (index < sortedIds.length
+                    && sortedIds[index] >= chunk.firstId()
+                    && sortedIds[index] < chunk.firstId() + chunk.rowCount()) {
+                index++;
+            }
+            if (index == start) {
+                throw new ApiException(
+                        ErrorCode.NOT_FOUND, "dataset '" + dataset.name() + "' has no row " + sortedIds[start]);
+            }
+            ranges.add(new IdRange(chunk, start, index));
+        }
+        return ranges;
+    }
+
+    /** Returns the replicas of a chunk or label file. The current catalog takes precedence, since a repair may move the file. */
+    public List<String> getReplicas(String blobName) {
+        Blob blob = node.getCatalog().blobs().get(blobName);
+        return (blob == null ? catalog.requireBlob(blobName) : blob).replicas();
+    }
+
+    /** The elements of an id array from {@code start} to before {@code end}, all of which {@code chunk} holds. */
+    public record IdRange(Chunk chunk, int start, int end) {}
+}

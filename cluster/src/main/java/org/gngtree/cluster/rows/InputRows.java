@@ -1,0 +1,196 @@
+package org.gngtree.cluster.rows;
+
+import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.RecentCatalogs;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.rpc.Scatter;
+import org.gngtree.cluster.rpc.WorkerLatencies;
+import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.search.RowRequest;
+
+/**
+ * Measures or reads the rows of a version by id on the workers that hold its input chunks, with one call per worker and
+ * round, failover and hedging. A result is complete, or an error names the chunk that no replica could serve.
+ *
+ * <p>The methods wait for the network, so they must not run in a unit of work. Thread-safe.
+ */
+public final class InputRows {
+    /** Shorter than the delay of a search, which would otherwise be repeated and wait for the same worker. */
+    private static final HedgePolicy MEASURE_HEDGE = new HedgePolicy(Duration.ofMillis(30), 4, Duration.ofMillis(150));
+
+    /** Bounds the queries in one message. With the limit on ids, a request then has about 512 KiB besides its chunk names. */
+    private static final int MAX_ROUND_QUERY_BYTES = 256 << 10;
+
+    /** Bounds the copies of the queries in the calls in flight, which would grow with the number of workers. */
+    private static final int MAX_SENT_QUERY_BYTES = 2 << 20;
+
+    /** An id, its indexes and its measurement in this node's arrays, in a request and in a reply. */
+    private static final int BYTES_PER_ROW = 64;
+
+    private final NodeContext node;
+    private final RecentCatalogs recentCatalogs;
+    private final WorkerLatencies latencies;
+
+    InputRows(NodeContext node, RecentCatalogs recentCatalogs) {
+        this.node = node;
+        this.recentCatalogs = recentCatalogs;
+        latencies = new WorkerLatencies(node.scheduler(), MEASURE_HEDGE);
+    }
+
+    /**
+     * Returns {@link Query#measureRow} of each row of each request.
+     *
+     * @param purpose {@code QUERY}, or {@code LARGE_QUERY} for the lowest priority
+     */
+    public List<double[]> measureRows(
+            BuildKey build, List<RowRequest> requests, RpcMethod.Purpose purpose, Deadline deadline) {
+        ChunkLocator locator = findLocalInput(build).orElseGet(() -> deadline.runInTime(() -> fetchInput(build)));
+        MeasurementBatch batch = new MeasurementBatch(requests);
+        for (int start = 0; start < batch.getRowCount(); ) {
+            MeasurementBatch.Round round = batch.createRound(start, MAX_ROUND_QUERY_BYTES);
+            deadline.checkNotExpired();
+            measureRound(locator, batch, round, purpose == RpcMethod.Purpose.QUERY, deadline);
+            start += round.ids().ids().length;
+        }
+        return batch.getMeasurements();
+    }
+
+    /** Returns the rows with {@code ids}, in that order. The workers read them at the lowest priority. */
+    public RowBlock readRows(BuildKey build, long[] ids) {
+        ChunkLocator locator = findLocalInput(build).orElseGet(() -> fetchInput(build));
+        int rowBytes = locator.getDimension() * Float.BYTES;
+        RowBlock rows = new RowBlock(locator.getDimension(), ids.length);
+        System.arraycopy(ids, 0, rows.getIds(), rows.reserveRows(ids.length), ids.length);
+        int roundRowCount = Math.clamp(node.settings().transferBytes() / rowBytes, 1, SortedIds.MAX_ID_COUNT);
+        for (int start = 0; start < ids.length; start += roundRowCount) {
+            int end = Math.min(ids.length, start + roundRowCount);
+            try (var _ = node.memory()
+                    .reserveBytes(MemoryPool.TRANSFERS, (long) (end - start) * (rowBytes + BYTES_PER_ROW))) {
+                readRound(locator, SortedIds.sortRange(ids, start, end), rows);
+            }
+        }
+        return rows;
+    }
+
+    private void measureRound(
+            ChunkLocator locator,
+            MeasurementBatch batch,
+            MeasurementBatch.Round round,
+            boolean isInteractive,
+            Deadline deadline) {
+        List<ChunkLocator.IdRange> ranges = locator.groupByChunk(round.ids().ids());
+        HedgePolicy hedgePolicy =
+                isInteractive ? latencies.createHedgePolicy(round.queryCount()) : HedgePolicy.LARGE_QUERY;
+        Scatter<ChunkLocator.IdRange, Reply> scatter =
+                createScatter(locator, round.ids(), hedgePolicy, (worker, chunks, rowIndexes) -> {
+                    ChunkRowService.MeasureRequest request = batch.createRequest(chunks, rowIndexes, deadline);
+                    return isInteractive
+                            ? latencies.timeCall(
+                                    worker,
+                                    round.queryCount(),
+                                    () -> node.peers().startCall(worker, ChunkRowService.MEASURE, request))
+                            : node.peers().startCall(worker, ChunkRowService.MEASURE_LARGE, request);
+                });
+        // The search is admitted already and must not wait for its own pool, so its messages only delay later searches.
+        try (MemoryBudget.Reservation reservation = node.memory()
+                .openReservation(isInteractive ? MemoryPool.BATCH_SEARCHES : MemoryPool.BACKGROUND_SEARCHES)) {
+            reservation.forceResize((long) round.ids().ids().length * BYTES_PER_ROW
+                    + (long) ranges.size() * ChunkRowService.BYTES_PER_CHUNK
+                    + Math.min(MAX_SENT_QUERY_BYTES, (long) ranges.size() * round.queryBytes()));
+            scatter.limitHedging(() -> !isInteractive || latencies.tryAcquireHedge())
+                    .limitConcurrency(MAX_SENT_QUERY_BYTES / round.queryBytes())
+                    .abortOn(deadline.getExpiry())
+                    .streamReplies(ranges, reply -> batch.acceptReply(reply.rowIndexes, reply.bytes));
+        }
+    }
+
+    private void readRound(ChunkLocator locator, SortedIds ids, RowBlock destination) {
+        int dimension = destination.getDimension();
+        createScatter(
+                        locator,
+                        ids,
+                        HedgePolicy.LARGE_QUERY,
+                        (worker, chunks, _) -> node.tasks()
+                                .forkTask(() -> node.peers()
+                                        .callNode(
+                                                worker,
+                                                ChunkRowService.READ,
+                                                new ChunkRowService.ReadRequest(dimension, chunks))))
+                .streamReplies(locator.groupByChunk(ids.ids()), reply -> {
+                    FloatBuffer values = reply.bytes.asFloatBuffer();
+                    for (int rowIndex : reply.rowIndexes) {
+                        values.get(destination.getValues(), rowIndex * dimension, dimension);
+                    }
+                });
+    }
+
+    private Scatter<ChunkLocator.IdRange, Reply> createScatter(
+            ChunkLocator locator, SortedIds ids, HedgePolicy hedgePolicy, Sender sender) {
+        Scatter.CallStarter<ChunkLocator.IdRange, Reply> callStarter = (worker, ranges) -> {
+            int[] rowIndexes = ids.listOriginalIndexes(ranges);
+            return sender.sendRequest(worker, ids.listChunkRows(ranges), rowIndexes)
+                    .thenApply(bytes -> new Reply(rowIndexes, bytes));
+        };
+        return new Scatter<>(
+                        callStarter,
+                        node.scheduler(),
+                        hedgePolicy,
+                        range -> node.peers()
+                                .orderByHealth(latencies.orderReplicas(
+                                        locator.getReplicas(range.chunk().blobName()))))
+                .describeItemsWith(range -> "input chunk " + range.chunk().blobName() + " (ids "
+                        + range.chunk().firstId() + " to "
+                        + (range.chunk().firstId() + range.chunk().rowCount() - 1) + ")");
+    }
+
+    /** A running build pins its input like a version, so a node that has missed the commit needs no coordinator. */
+    private Optional<ChunkLocator> findLocalInput(BuildKey build) {
+        return Optional.of(node.getCatalog())
+                .filter(catalog -> catalog.blobs().containsKey(build.getManifestName())
+                        || (hasBuild(catalog, build) && catalog.isOwnerActive(build.id())))
+                .or(() -> recentCatalogs.findCatalog(build))
+                .map(catalog -> new ChunkLocator(node, catalog, build.id()));
+    }
+
+    /** The input of a retired version stays in the catalog unless its files were removed. */
+    private ChunkLocator fetchInput(BuildKey build) {
+        return node.catalogClient().lookUp(catalog -> {
+            if (!hasBuild(catalog, build)
+                    || !Tasks.tryAction("Listing the input", () -> catalog.getInput(build.id()))) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the input of build " + build.id() + " is not retained on " + node.getName());
+            }
+            return new ChunkLocator(node, catalog, build.id());
+        });
+    }
+
+    private static boolean hasBuild(Catalog catalog, BuildKey build) {
+        return catalog.builds().containsKey(build.id())
+                && catalog.getBuildKey(build.id()).equals(build);
+    }
+
+    @FunctionalInterface
+    private interface Sender {
+        CompletableFuture<ByteBuffer> sendRequest(
+                String worker, List<ChunkRowService.ChunkRows> chunks, int[] rowIndexes);
+    }
+
+    /** A reply, with the caller's index of each of its rows. */
+    private record Reply(int[] rowIndexes, ByteBuffer bytes) {}
+}

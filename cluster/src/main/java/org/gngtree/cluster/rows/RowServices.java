@@ -1,0 +1,56 @@
+package org.gngtree.cluster.rows;
+
+import java.util.List;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.RecentCatalogs;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.shard.ChunkFile;
+
+/** A node's access to full rows: its row files, its input chunks, and the input chunks of other workers. Thread-safe. */
+public final class RowServices {
+    private final NodeContext node;
+    private final BlobStore store;
+    private final OpenFiles<ChunkFile> chunkFiles;
+    private final OpenFiles<RowFile> rowFiles;
+    private final RecentCatalogs recentCatalogs;
+    private final InputRows inputRows;
+
+    /** Creates the services for the files of {@code store} on {@code disk}, and registers their handlers. */
+    public RowServices(NodeContext node, Disk disk, BlobStore store) {
+        this.node = node;
+        this.store = store;
+        chunkFiles = new OpenFiles<>(disk, store);
+        rowFiles = new OpenFiles<>(disk, store);
+        recentCatalogs = new RecentCatalogs(node.scheduler());
+        inputRows = new InputRows(node, recentCatalogs);
+        new ChunkRowService(node, chunkFiles).registerHandlers();
+    }
+
+    public InputRows getInputRows() {
+        return inputRows;
+    }
+
+    public ShardRows createShardRows(ShardRows.Scope scope) {
+        return new ShardRows(node.scheduler(), store, rowFiles, inputRows, scope);
+    }
+
+    /** Records where the input of the retained versions is, for the queries that outlast their retirement. */
+    public void recordVersions() {
+        recentCatalogs.recordVersions(node.getCatalog());
+    }
+
+    /** Closes the files that have been deleted or replaced. */
+    public void closeStaleFiles() {
+        for (OpenFiles<?> files : List.of(chunkFiles, rowFiles)) {
+            if (files.hasStaleFiles()) {
+                node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+                    files.closeStaleFiles();
+                    return true;
+                });
+            }
+        }
+    }
+}

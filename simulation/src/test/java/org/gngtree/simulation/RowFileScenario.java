@@ -1,0 +1,144 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.Machine;
+import org.gngtree.simulation.runtime.SimulatedFile;
+
+/** Six workers in three zones, a version with many shards and chunks, and a count of the calls between nodes. */
+final class RowFileScenario {
+    static final int ROW_COUNT = 3000;
+    static final Duration REFILL_TIMEOUT = Duration.ofSeconds(45);
+
+    final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.PRODUCTION, createShape());
+
+    private final SimulatedCluster cluster = scripted.cluster;
+    private final Map<String, Integer> callCounts = new TreeMap<>();
+
+    RowFileScenario() {
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                callCounts.merge(method, reply ? 0 : 1, Integer::sum);
+            }
+        });
+    }
+
+    /** Runs {@code checks} directly after the commit of the first version. */
+    void runChecks(ExecutionPlan.RowFiles rowFiles, Runnable checks) {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(ROW_COUNT, /* labelled= */ false);
+            buildVersion(rowFiles);
+            assertThat(getVersion().shardCount()).isGreaterThan(5);
+            checks.run();
+        });
+    }
+
+    /** Returns within a millisecond of the commit. */
+    void buildVersion(ExecutionPlan.RowFiles rowFiles) {
+        long buildId = scripted.builds.submitBuild(
+                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, null, null, rowFiles)));
+        while (!cluster.getCommittedCatalog().requireBuild(buildId).state().isFinal()) {
+            scripted.client.sleep(Duration.ofMillis(1));
+        }
+        assertThat(getVersion().buildId()).isEqualTo(buildId);
+    }
+
+    Version getVersion() {
+        return cluster.getCommittedCatalog()
+                .requireDataset(scripted.dataset.getName())
+                .requireVersion(null);
+    }
+
+    Blob getIndexBlob(int shardIndex) {
+        Catalog catalog = cluster.getCommittedCatalog();
+        return catalog.requireBlob(catalog.getBuildKey(getVersion().buildId()).getIndexName(shardIndex));
+    }
+
+    SortedMap<String, SimulatedFile> listRowFiles() {
+        SortedMap<String, SimulatedFile> files = new TreeMap<>();
+        cluster.getNodes()
+                .forEach(node -> files.putAll(node.getMachine().getDisk().getFiles()));
+        files.keySet().removeIf(name -> !BlobKind.ROWS.matchesName(name));
+        return files;
+    }
+
+    void destroyFile(String name) {
+        cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
+    }
+
+    /** Returns the number of calls of {@code method} since it was last taken. */
+    int takeCallCount(String method) {
+        return Objects.requireNonNullElse(callCounts.remove(method), 0);
+    }
+
+    /** Sends queries of all types to all live nodes at the same time. Each must succeed at its first attempt. */
+    void requireAnswers() {
+        List<CompletableFuture<Void>> clients = new ArrayList<>();
+        for (SimulatedNode node : cluster.listNodes(candidate -> candidate.findApi() != null)) {
+            clients.add(scripted.client.startTask(() -> {
+                requireAnswer(node, scripted.queries.createFullRadiusQuery());
+                for (int index = 0; index < 6; index++) {
+                    requireAnswer(node, scripted.queries.drawQuery());
+                }
+            }));
+        }
+        clients.forEach(CompletableFuture::join);
+    }
+
+    void requireAnswer(SimulatedNode node, QueryRequest request) {
+        assertThat(scripted.queries.sendQuery(node, request, false, 1)).isEmpty();
+    }
+
+    /** Adds a draining worker without files that has served the current version, and cuts it off from the coordinators. */
+    SimulatedNode addIsolatedReceiver() {
+        cluster.addWorker("zone-0");
+        SimulatedNode receiver = cluster.getNodes().getLast();
+        scripted.convergence.awaitNodes();
+        scripted.client.runWithRetries("drain", api -> api.setDraining(receiver.getName(), true, null));
+        requireAnswer(receiver, scripted.queries.createFullRadiusQuery());
+        cluster.getNetwork()
+                .addPartition(
+                        (source, target) -> (source.equals(receiver.getName()) || target.equals(receiver.getName()))
+                                && !(cluster.getNode(source).isWorker()
+                                        && cluster.getNode(target).isWorker()));
+        scripted.client.sleep(Duration.ofSeconds(10));
+        return receiver;
+    }
+
+    private static ClusterShape createShape() {
+        ClusterSettings settings = new ClusterSettings(
+                List.of("coordinator-0", "coordinator-1", "coordinator-2"),
+                6,
+                1L << 30,
+                64 << 10,
+                8 << 10,
+                2 << 10,
+                8,
+                Duration.ofMinutes(5),
+                Duration.ofHours(6));
+        return new ClusterShape(3, 6, 3, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+    }
+}
