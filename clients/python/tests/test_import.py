@@ -1,5 +1,7 @@
 """Imports and builds on a real cluster."""
 
+import time
+
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
@@ -95,3 +97,58 @@ def test_build_status_and_listings(client, new_dataset):
     new_dataset.delete()
     with pytest.raises(gngtree.NotFoundError):
         new_dataset.get_status()
+
+
+class DataFrame(list):
+    """Rows with the `columns` attribute of pandas and Polars."""
+
+    def __init__(self, **values):
+        super().__init__([list(values.values())])
+        self.columns = list(values)
+
+
+def test_data_frame_with_permuted_columns_is_refused(new_dataset):
+    assert new_dataset.import_rows(DataFrame(x=1, y=2)).column_names == ("x", "y")
+
+    with pytest.raises(gngtree.ApiError, match="axis 0 is 'y' in the import, but 'x'"):
+        new_dataset.import_rows(DataFrame(y=4, x=3))
+
+    assert new_dataset.import_rows(DataFrame(x=3, y=4)).row_count == 2
+
+
+def test_all_imports_of_a_dataset_are_normalized_or_none(client, new_dataset):
+    assert new_dataset.import_rows([[3, 4]], normalize=True).normalized
+
+    with pytest.raises(gngtree.ApiError, match="are normalized"):
+        new_dataset.import_rows([[3, 4]])
+    with pytest.raises(ValueError, match=r"rows\[1\] is a zero vector"):
+        new_dataset.import_rows([[3, 4], [0, 0]], normalize=True)
+
+    client.wait_for_build(new_dataset.submit_build().id)
+    assert new_dataset.search_radius([0.6, 0.8], 0).ids.tolist() == [0]
+
+
+def test_running_import_sends_keepalives_and_can_be_aborted(client, new_dataset, monkeypatch):
+    def upload_slowly(*_):
+        while sent_paths.count(f"/datasets/{new_dataset.name}/imports") < 2 and time.monotonic() < deadline:
+            time.sleep(0.01)
+        listed.extend(client.list_imports())
+        client.abort_import(listed[0].id)
+        return 0
+
+    def record_request(caller, request, *arguments):
+        sent_paths.append(request.path)
+        return execute_request(caller, request, *arguments)
+
+    listed, sent_paths, deadline = [], [], time.monotonic() + 30
+    execute_request = gngtree._failover.FailoverCaller.execute_request
+    monkeypatch.setattr("gngtree._failover.FailoverCaller.execute_request", record_request)
+    monkeypatch.setattr("gngtree._import._KEEPALIVE_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("gngtree._import._upload_chunks", upload_slowly)
+
+    with pytest.raises(gngtree.ApiError, match="already aborted"):
+        new_dataset.import_rows([[1, 2]])
+
+    assert sent_paths.count(f"/datasets/{new_dataset.name}/imports") >= 2
+    assert [(entry.dataset, entry.resumable) for entry in listed] == [(new_dataset.name, False)]
+    assert client.list_imports() == []

@@ -3,7 +3,7 @@
 from ._client import Client
 from ._dataset import Dataset
 from ._errors import ApiError, BuildError, GngTreeError, NotFoundError, UnavailableError
-from ._records import Build, DatasetStatus, ImportedFile, Version
+from ._records import Build, DatasetStatus, ImportedFile, OpenImport, Version
 from ._results import Hits, Neighbors
 
 __all__ = [
@@ -18,6 +18,7 @@ __all__ = [
     "ImportedFile",
     "Neighbors",
     "NotFoundError",
+    "OpenImport",
     "UnavailableError",
     "Version",
 ]

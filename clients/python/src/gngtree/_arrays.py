@@ -29,6 +29,20 @@ def round_to_float32(name: str, array: NDArray[Any], first_row: int = 0) -> NDAr
     return rounded
 
 
+def normalize_rows(rows: NDArray[np.float32], first_row: int) -> NDArray[np.float32]:
+    """Returns the rows scaled to length 1, which is computed in float64."""
+    lengths = np.linalg.norm(rows.astype(np.float64), axis=1, keepdims=True)
+    if not lengths.all():
+        raise ValueError(f"rows[{first_row + lengths.argmin()}] is a zero vector, which cannot be normalized")
+    return round_to_float32("rows", rows / lengths)
+
+
+def get_column_names(rows: ArrayLike) -> list[str]:
+    """Returns the names of a data frame that has several named columns, and otherwise an empty list."""
+    names = list(getattr(rows, "columns", ()))
+    return names if len(names) > 1 and all(isinstance(name, str) for name in names) else []
+
+
 def encode_vector(name: str, values: ArrayLike) -> list[float]:
     coordinates: list[float] = round_to_float32(name, check_array(name, values, 1)).tolist()
     return coordinates

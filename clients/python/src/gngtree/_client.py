@@ -9,7 +9,7 @@ from ._errors import BuildError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
 from ._http import HttpSender
-from ._records import Build, DatasetStatus, parse_build, parse_dataset_status
+from ._records import Build, DatasetStatus, OpenImport, parse_build, parse_dataset_status, parse_open_import
 from ._request import Request
 
 _BUILD_POLL_INTERVAL_SECONDS = 0.25
@@ -78,6 +78,15 @@ class Client:
         for dataset in reply["datasets"]:
             self._generations.record_reply(dataset["name"], dataset["generation"], snapshot)
         return [parse_dataset_status(dataset) for dataset in reply["datasets"]]
+
+    def list_imports(self) -> list[OpenImport]:
+        """Returns the unfinished imports of all clients."""
+        reply = self._caller.execute_request(Request("GET", "/imports"))
+        return [parse_open_import(open_import) for open_import in reply["imports"]]
+
+    def abort_import(self, import_id: int) -> None:
+        """Discards an unfinished import and frees its disk space."""
+        self._caller.execute_request(Request("DELETE", f"/imports/{import_id:d}"))
 
     def get_build(self, build_id: int) -> Build:
         return parse_build(self._caller.execute_request(Request("GET", f"/builds/{build_id:d}")))

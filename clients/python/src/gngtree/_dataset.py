@@ -8,11 +8,11 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._arrays import check_array, encode_vector, round_to_float32
+from ._arrays import check_array, encode_vector, get_column_names, round_to_float32
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
-from ._import import LabelSequence, import_rows
+from ._import import ImportOptions, LabelSequence, import_rows
 from ._limits import MAX_K
 from ._records import (
     Build,
@@ -63,17 +63,25 @@ class Dataset:
         self._generations.record_deletion(self.name)
 
     def import_rows(
-        self, rows: ArrayLike, labels: LabelSequence | None = None, *, file_name: str | None = None
+        self,
+        rows: ArrayLike,
+        labels: LabelSequence | None = None,
+        *,
+        file_name: str | None = None,
+        normalize: bool = False,
     ) -> DatasetStatus:
         """Creates the dataset or appends to it: all rows or none. They become searchable with the next build.
 
         Args:
             rows: An array of shape (count, dimension). It is read chunk by chunk, so a memory map may exceed memory.
+                A data frame is refused if the dataset has its column names in another order.
             labels: One string per row, which searches return beside the ids.
             file_name: The name under which `list_files` shows these rows.
+            normalize: Whether to scale each row to length 1. All imports of a dataset must agree.
         """
         snapshot = self._generations.get_snapshot()
-        status = import_rows(self._caller, self._path, check_array("rows", rows, 2), labels, file_name)
+        options = ImportOptions(file_name, get_column_names(rows), normalize)
+        status = import_rows(self._caller, self._path, check_array("rows", rows, 2), labels, options)
         self._generations.record_reply(self.name, status.generation, snapshot)
         return status
 

@@ -4,12 +4,13 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from threading import Event, Thread
 from typing import Any, NamedTuple
 from urllib.parse import quote
 
 from numpy.typing import NDArray
 
-from ._arrays import round_to_float32
+from ._arrays import normalize_rows, round_to_float32
 from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
@@ -17,6 +18,7 @@ from ._request import Request, create_idempotency_header, encode_json
 
 LabelSequence = Sequence[str] | NDArray[Any]
 
+_KEEPALIVE_INTERVAL_SECONDS = 20.0
 _PARALLEL_UPLOAD_COUNT = 4
 _MAX_LABELS_BODY_BYTES = 32 << 20
 
@@ -26,31 +28,56 @@ class _Chunk(NamedTuple):
     labels_body: bytes | None
 
 
+class ImportOptions(NamedTuple):
+    file_name: str | None
+    column_names: list[str]
+    normalize: bool
+
+
 def import_rows(
-    caller: FailoverCaller, dataset_path: str, rows: NDArray[Any], labels: LabelSequence | None, file_name: str | None
+    caller: FailoverCaller, dataset_path: str, rows: NDArray[Any], labels: LabelSequence | None, options: ImportOptions
 ) -> DatasetStatus:
     """Appends all rows or none, with at most five chunks of up to 32 MiB and their labels in memory."""
     if isinstance(labels, str):
         raise TypeError("labels must hold one string per row, got a single string")
     if labels is not None and len(labels) != len(rows):
         raise ValueError(f"got {len(labels)} labels for {len(rows)} rows")
-    body = encode_json({"dimension": rows.shape[1], "expected_row_count": len(rows)})
-    session = caller.execute_request(Request("POST", f"{dataset_path}/imports", body, create_idempotency_header(None)))
+    fields = {
+        "dimension": rows.shape[1],
+        "expected_row_count": len(rows),
+        "column_names": options.column_names,
+        "normalized": options.normalize,
+        "resumable": False,
+    }
+    begin_request = Request("POST", f"{dataset_path}/imports", encode_json(fields), create_idempotency_header(None))
+    session = caller.execute_request(begin_request)
     import_path = f"/imports/{session['id']}"
+    finished = Event()
+    Thread(target=_send_keepalives, args=(caller, begin_request, finished), daemon=True).start()
     try:
-        chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"])
-        chunk_count = _upload_chunks(caller, import_path, chunks, file_name)
+        chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options.normalize)
+        chunk_count = _upload_chunks(caller, import_path, chunks, options.file_name)
         return parse_dataset_status(
             caller.execute_request(Request("POST", f"{import_path}/commit?chunk_count={chunk_count}"))
         )
     except BaseException:
-        # If the abort fails too, the cluster discards the import once it has been idle for six hours.
+        # If the abort fails too, the cluster discards the import once it has been idle for two minutes.
         with suppress(ApiError):
             caller.execute_request(Request("DELETE", import_path))
         raise
+    finally:
+        finished.set()
 
 
-def _split_into_chunks(rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int) -> Iterator[_Chunk]:
+def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: Event) -> None:
+    while not finished.wait(_KEEPALIVE_INTERVAL_SECONDS):
+        with suppress(ApiError):
+            caller.execute_request(begin_request)
+
+
+def _split_into_chunks(
+    rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int, normalize: bool
+) -> Iterator[_Chunk]:
     start = 0
     while start < len(rows):
         end = start + chunk_row_count
@@ -58,7 +85,8 @@ def _split_into_chunks(rows: NDArray[Any], labels: LabelSequence | None, chunk_r
         if labels_body is not None and len(labels_body) > _MAX_LABELS_BODY_BYTES and chunk_row_count > 1:
             chunk_row_count = min(chunk_row_count, len(rows) - start + 1) // 2
             continue
-        yield _Chunk(round_to_float32("rows", rows[start:end], start).tobytes(), labels_body)
+        values = round_to_float32("rows", rows[start:end], start)
+        yield _Chunk((normalize_rows(values, start) if normalize else values).tobytes(), labels_body)
         start = end
 
 

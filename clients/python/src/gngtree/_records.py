@@ -29,6 +29,22 @@ class DatasetStatus:
     retained_version_count: int
     versions: tuple[Version, ...]
     generation: int
+    column_names: tuple[str, ...]
+    normalized: bool
+
+
+@dataclass(frozen=True)
+class OpenImport:
+    """An import that is neither committed nor aborted. Byte counts refer to one replica."""
+
+    id: int
+    dataset: str
+    expected_row_count: int
+    stored_row_count: int
+    stored_bytes: int
+    reserved_bytes: int
+    idle_seconds: int
+    resumable: bool
 
 
 @dataclass(frozen=True)
@@ -70,7 +86,12 @@ def parse_build(reply: JsonObject) -> Build:
 
 def parse_dataset_status(reply: JsonObject) -> DatasetStatus:
     versions = tuple(Version(**_select_fields(Version, version)) for version in reply["versions"])
-    return DatasetStatus(**_select_fields(DatasetStatus, reply | {"versions": versions}))
+    tuples = {"versions": versions, "column_names": tuple(reply["column_names"])}
+    return DatasetStatus(**_select_fields(DatasetStatus, reply | tuples))
+
+
+def parse_open_import(reply: JsonObject) -> OpenImport:
+    return OpenImport(**_select_fields(OpenImport, reply))
 
 
 def parse_imported_file(reply: JsonObject) -> ImportedFile:

@@ -176,6 +176,8 @@ class ImportIT {
         importRows("axes", permuted, "--on-workers");
 
         assertSameDigest("axes", Files.writeString(directory.resolve("axes.csv"), "1.5,2.5\n3.5,4.5\n3.5,4.5\n"));
+        assertThat(runApiCommand("query", "axes", "--file", permuted, "--k", 1).parseHits())
+                .containsExactly("[1] [0.0]");
     }
 
     @Test
