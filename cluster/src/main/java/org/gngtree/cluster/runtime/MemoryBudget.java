@@ -3,13 +3,12 @@ package org.gngtree.cluster.runtime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.gngtree.api.ApiException;
@@ -22,8 +21,8 @@ import org.gngtree.api.ErrorCode;
  * with at least its guarantee. The only reservation of a pool that is not a cache always fits, so every kind of work makes
  * progress in any heap.
  *
- * <p>Waiters without a timeout are served in order. A waiter with a timeout is overtaken by reservations that fit, so a
- * large request does not delay smaller ones.
+ * <p>The waiters of a pool are served in order, so small reservations cannot starve a large one. Only a reservation that
+ * already holds bytes grows ahead of them.
  */
 public final class MemoryBudget {
     private final Scheduler scheduler;
@@ -62,7 +61,7 @@ public final class MemoryBudget {
 
     /** Waits until the bytes are reserved. The caller must respect the order of {@link MemoryPool}. */
     public Reservation reserveBytes(MemoryPool pool, long byteCount) {
-        return addWaiter(pool, byteCount, /* hasTimeout= */ false).grant.join();
+        return addWaiter(pool, byteCount).grant.join();
     }
 
     /** Like {@link #reserveBytes(MemoryPool, long)}, but throws {@link ErrorCode#OVERLOADED} after {@code timeout}. */
@@ -75,13 +74,14 @@ public final class MemoryBudget {
      * and its dependent actions must not block.
      */
     public CompletableFuture<Reservation> startReservation(MemoryPool pool, long byteCount, Duration timeout) {
-        Waiter waiter = addWaiter(pool, byteCount, /* hasTimeout= */ true);
+        Waiter waiter = addWaiter(pool, byteCount);
         if (!waiter.grant.isDone()) {
             CompletableFuture<Void> timer =
                     timeout.isPositive() ? scheduler.startTimer(timeout) : CompletableFuture.completedFuture(null);
             timer.thenRun(() -> {
                 if (removeWaiter(waiter)) {
                     waiter.grant.completeExceptionally(recordRefusal(pool, byteCount));
+                    admitWaiters().forEach(Waiter::completeGrant);
                 }
             });
             waiter.grant.thenRun(() -> timer.cancel(false));
@@ -115,46 +115,36 @@ public final class MemoryBudget {
         return Objects.requireNonNull(pools.get(pool));
     }
 
-    private synchronized Waiter addWaiter(MemoryPool pool, long byteCount, boolean hasTimeout) {
-        Waiter waiter = new Waiter(openReservation(pool), byteCount, hasTimeout, new CompletableFuture<>());
+    private synchronized Waiter addWaiter(MemoryPool pool, long byteCount) {
+        Waiter waiter = new Waiter(openReservation(pool), byteCount, new CompletableFuture<>());
         if (waiter.reservation.canResize(byteCount)) {
             waiter.reservation.setBytes(byteCount);
             waiter.grant.complete(waiter.reservation);
         } else {
             waiter.reservation.state.waiters.add(waiter);
-            countWaiter(waiter, 1);
+            waiterCount++;
         }
         return waiter;
     }
 
     private synchronized boolean removeWaiter(Waiter waiter) {
         boolean wasWaiting = waiter.reservation.state.waiters.remove(waiter);
-        countWaiter(waiter, wasWaiting ? -1 : 0);
+        waiterCount -= wasWaiting ? 1 : 0;
         return wasWaiting;
     }
 
-    private void countWaiter(Waiter waiter, int increment) {
-        waiterCount += increment;
-        waiter.reservation.state.orderedWaiterCount += waiter.hasTimeout ? 0 : increment;
-    }
-
     /** Reserves the bytes of the waiters that fit now. Later pools go first, because earlier ones depend on them. */
-    private List<Waiter> admitWaiters() {
+    private synchronized List<Waiter> admitWaiters() {
         if (waiterCount == 0) {
             return List.of();
         }
         List<Waiter> admitted = new ArrayList<>();
         for (PoolState state : List.copyOf(pools.values()).reversed()) {
-            for (Iterator<Waiter> waiters = state.waiters.iterator(); waiters.hasNext(); ) {
-                Waiter waiter = waiters.next();
-                if (waiter.reservation.fitsLimits(waiter.byteCount)) {
-                    waiter.reservation.setBytes(waiter.byteCount);
-                    waiters.remove();
-                    countWaiter(waiter, -1);
-                    admitted.add(waiter);
-                } else if (!waiter.hasTimeout) {
-                    break;
-                }
+            while (!state.waiters.isEmpty() && state.waiters.getFirst().fitsLimits()) {
+                Waiter waiter = state.waiters.removeFirst();
+                waiter.reservation.setBytes(waiter.byteCount);
+                waiterCount--;
+                admitted.add(waiter);
             }
         }
         return admitted;
@@ -172,7 +162,7 @@ public final class MemoryBudget {
         /** Returns whether {@link #tryResize} would succeed now. */
         public boolean canResize(long byteCount) {
             synchronized (MemoryBudget.this) {
-                return byteCount <= heldBytes || (state.orderedWaiterCount == 0 && fitsLimits(byteCount));
+                return byteCount <= heldBytes || ((heldBytes > 0 || state.waiters.isEmpty()) && fitsLimits(byteCount));
             }
         }
 
@@ -205,7 +195,7 @@ public final class MemoryBudget {
                 setBytes(byteCount);
                 admitted = shrinks ? admitWaiters() : List.of();
             }
-            admitted.forEach(waiter -> waiter.grant.complete(waiter.reservation));
+            admitted.forEach(Waiter::completeGrant);
             return byteCount;
         }
 
@@ -235,16 +225,24 @@ public final class MemoryBudget {
     /** The state of one pool. {@code refusalCount} is cumulative. */
     public record Usage(String poolName, long reservedBytes, long limitBytes, int waiterCount, long refusalCount) {}
 
-    private record Waiter(
-            Reservation reservation, long byteCount, boolean hasTimeout, CompletableFuture<Reservation> grant) {}
+    private record Waiter(Reservation reservation, long byteCount, CompletableFuture<Reservation> grant) {
+        boolean fitsLimits() {
+            return reservation.fitsLimits(byteCount);
+        }
+
+        /** Runs the dependent actions, so it is called outside the monitor. */
+        void completeGrant() {
+            grant.complete(reservation);
+        }
+    }
 
     private static final class PoolState {
         private final long limitBytes;
         private final long admissionBytes;
         private final long guaranteedBytes;
         private final boolean isCache;
-        private final Set<Waiter> waiters = new LinkedHashSet<>();
-        private int orderedWaiterCount;
+        private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+
         private long reservedBytes;
         private long refusalCount;
 

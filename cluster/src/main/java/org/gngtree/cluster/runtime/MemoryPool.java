@@ -11,7 +11,7 @@ public enum MemoryPool {
     SMALL_REQUESTS(1.0 / 16, 16),
     /** The same for requests of medium size, such as batches and answers with many labels. */
     BATCH_REQUESTS(1.0 / 4, 32),
-    /** The same for the largest range queries, which smaller requests would always overtake in a shared pool. */
+    /** The same for the largest range queries, whose slow readers would otherwise keep batches waiting. */
     LARGE_REQUESTS(1.0 / 4, 96),
     /** The bodies of chunk and label uploads, on the node that receives them. */
     UPLOADS(1.0 / 3, 64),

@@ -62,10 +62,11 @@ class MemoryBudgetTest {
     }
 
     @Test
-    void overtakesOnlyWaitersWithATimeout() {
+    void servesWaitersInOrder() {
         MemoryBudget.Reservation holder = budget.reserveBytes(POOL, 1);
         var timed = budget.startReservation(POOL, limitBytes, LONG_TIMEOUT);
-        budget.reserveBytes(POOL, 1, Duration.ZERO).close();
+        assertThat(budget.openReservation(POOL).tryResize(1)).isFalse();
+        assertThat(holder.tryResize(2)).isTrue();
 
         var untimed = tasks.forkTask(() -> budget.reserveBytes(POOL, limitBytes));
         while (sumUsage(MemoryBudget.Usage::waiterCount) < 2) {
@@ -77,6 +78,15 @@ class MemoryBudgetTest {
         assertThat(small).isNotDone();
         untimed.join().close();
         assertThat(small).isCompleted();
+    }
+
+    @Test
+    void timeoutOfAWaiterAdmitsTheNextOne() {
+        try (var _ = budget.reserveBytes(POOL, 1)) {
+            var large = budget.startReservation(POOL, limitBytes, Duration.ofMillis(50));
+            budget.reserveBytes(POOL, 1).close();
+            assertThat(large).failsWithin(LONG_TIMEOUT);
+        }
     }
 
     @Test

@@ -27,8 +27,8 @@ import tools.jackson.databind.module.SimpleModule;
 final class RequestBody {
     private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
-    /** An upload holds its memory for seconds, so the client loses least by trying another node at once. */
-    private static final Duration UPLOAD_WAIT = Duration.ZERO;
+    /** An upload holds its memory for seconds, so the client loses least by trying another node soon. */
+    private static final Duration UPLOAD_WAIT = Duration.ofMillis(200);
 
     /** Labels take up to two bytes per byte of JSON once parsed, and one more when they are encoded. */
     private static final int LABEL_COPY_COUNT = 3;
