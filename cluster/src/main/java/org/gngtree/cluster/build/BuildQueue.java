@@ -136,6 +136,9 @@ public final class BuildQueue {
 
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */
     private Optional<String> findDiskShortage(Catalog catalog, Build build, DiskSpace space) {
+        if (space.getReportCount() == 0) {
+            return Optional.of("no worker is reachable");
+        }
         Build.Specification specification = build.specification();
         long requiredBytes = BuildSizing.estimateDiskBytes(
                 specification.toTreeParameters(),
