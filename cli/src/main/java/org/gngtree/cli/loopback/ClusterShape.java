@@ -48,11 +48,7 @@ public record ClusterShape(
         int port = firstPort != null ? firstPort : PortRanges.findFreeRange(portCount);
         List<NodeAddress> coordinatorAddresses = createAddresses(0, coordinators, port);
         List<NodeAddress> workerAddresses = createAddresses(0, workers, port + coordinators * NodeAddress.PORT_COUNT);
-        OptionalInt usedPort = PortRanges.findUsedPort(NodeAddress.LOOPBACK_HOST, port, portCount);
-        if (usedPort.isPresent()) {
-            throw new CommandFailure("port %d is in use; the cluster needs ports %d to %d, so choose another --port"
-                    .formatted(usedPort.getAsInt(), port, port + portCount - 1));
-        }
+        checkPortsAreFree(port, portCount);
         ClusterInitializer.createCluster(directory, coordinatorAddresses, workerAddresses);
     }
 
@@ -68,8 +64,21 @@ public record ClusterShape(
             checkUnchanged("--workers", workerCount, existingCount);
             return;
         }
-        int port = PortRanges.findFreeRange((workerCount - existingCount) * NodeAddress.PORT_COUNT);
-        ClusterInitializer.addNodes(directory, List.of(), createAddresses(existingCount, workerCount, port));
+        int portCount = (workerCount - existingCount) * NodeAddress.PORT_COUNT;
+        int port = firstPort == null
+                ? PortRanges.findFreeRange(portCount)
+                : nodes.stream().mapToInt(NodeConfiguration::port).max().orElseThrow() + NodeAddress.PORT_COUNT;
+        List<NodeAddress> addresses = createAddresses(existingCount, workerCount, port);
+        checkPortsAreFree(port, portCount);
+        ClusterInitializer.addNodes(directory, List.of(), addresses);
+    }
+
+    private static void checkPortsAreFree(int port, int portCount) {
+        OptionalInt usedPort = PortRanges.findUsedPort(NodeAddress.LOOPBACK_HOST, port, portCount);
+        if (usedPort.isPresent()) {
+            throw new CommandFailure("port %d is in use; the new nodes need ports %d to %d, so free it or omit --port"
+                    .formatted(usedPort.getAsInt(), port, port + portCount - 1));
+        }
     }
 
     private List<NodeAddress> createAddresses(int firstNumber, int endNumber, int port) {

@@ -125,7 +125,8 @@ public record ClusterConfiguration(
             if (!names.add(node.name())) {
                 throw new IllegalArgumentException("two nodes are named '%s'".formatted(node.name()));
             }
-            List<NodeConfiguration> hostNodes = nodesByHost.computeIfAbsent(node.host(), _ -> new ArrayList<>());
+            List<NodeConfiguration> hostNodes =
+                    nodesByHost.computeIfAbsent(NodeAddress.normalizeHost(node.host()), _ -> new ArrayList<>());
             for (NodeConfiguration other : hostNodes) {
                 if (Math.abs(other.port() - node.port()) < NodeAddress.PORT_COUNT) {
                     throw new IllegalArgumentException(

@@ -147,7 +147,7 @@ public final class ClusterInitializer {
 
     private static int findUnusedPort(String host, List<NodeConfiguration> nodes) {
         return nodes.stream()
-                .filter(node -> node.host().equals(host))
+                .filter(node -> NodeAddress.normalizeHost(node.host()).equals(NodeAddress.normalizeHost(host)))
                 .mapToInt(node -> node.port() + NodeAddress.PORT_COUNT)
                 .max()
                 .orElse(NodeAddress.DEFAULT_PORT);

@@ -1,5 +1,6 @@
 package org.gngtree.server.config;
 
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.util.Locale;
 import java.util.Objects;
@@ -27,6 +28,10 @@ public record NodeAddress(
     private static final int MAX_PORT = 65_536 - PORT_COUNT;
     private static final Pattern SYNTAX = Pattern.compile(
             "(?:\\[(?<ipv6>[0-9a-fA-F:.]+)]|(?<host>[\\w.-]+))(?::(?<port>\\d{1,9}))?(?:@(?<zone>[\\w.-]+))?");
+    private static final String LABEL = "[a-z0-9](?:[a-z0-9-]{0,61}[a-z0-9])?";
+    /** RFC 1123. {@link java.net.URI} also requires that the last of several labels starts with a letter. */
+    private static final Pattern HOST_NAME =
+            Pattern.compile("(?=.{1,253}$)(?:(?:" + LABEL + "\\.)+(?=[a-z]))?" + LABEL);
 
     public NodeAddress {
         host = host.toLowerCase(Locale.ROOT);
@@ -47,16 +52,51 @@ public record NodeAddress(
                     "node address '%s' does not have the form HOST[:PORT][@ZONE]".formatted(text));
         }
         String port = matcher.group("port");
-        return new NodeAddress(
+        NodeAddress address = new NodeAddress(
                 Objects.requireNonNullElse(matcher.group("ipv6"), matcher.group("host")),
                 port == null ? null : Integer.valueOf(port),
                 matcher.group("zone"));
+        checkHost(address.host(), matcher.group("ipv6") != null);
+        return address;
     }
 
     /** Returns whether {@code host} is {@code localhost} or a literal loopback address. It does not query DNS. */
     public static boolean isLoopbackHost(String host) {
         return host.equalsIgnoreCase("localhost")
                 || parseLiteral(host).filter(InetAddress::isLoopbackAddress).isPresent();
+    }
+
+    /** Returns one spelling for all those of an address, so that nodes on the same host can be found. */
+    static String normalizeHost(String host) {
+        return host.equals("localhost")
+                ? LOOPBACK_HOST
+                : parseLiteral(host).map(InetAddress::getHostAddress).orElse(host);
+    }
+
+    /** Refuses a host that a URI, a certificate or a TCP connection cannot name. */
+    private static void checkHost(String host, boolean bracketed) {
+        InetAddress literal = parseLiteral(host).orElse(null);
+        if (bracketed
+                ? !(literal instanceof Inet6Address)
+                : literal != null && !literal.getHostAddress().equals(host)) {
+            throw new IllegalArgumentException(
+                    "host %s is neither an IPv6 address nor an IPv4 address of four decimal numbers without leading zeros"
+                            .formatted(host));
+        }
+        if (literal == null && !HOST_NAME.matcher(host).matches()) {
+            throw new IllegalArgumentException(
+                    "host %s is not a valid host name; use an IP address, or labels of up to 63 letters, digits and inner hyphens, the last of which starts with a letter"
+                            .formatted(host));
+        }
+        if (host.equals("dns") || host.equals("unix")) {
+            throw new IllegalArgumentException(
+                    "host %s is a URI scheme in gRPC; use its qualified name or its IP address".formatted(host));
+        }
+        if (literal != null && (literal.isMulticastAddress() || (bracketed && literal.isLinkLocalAddress()))) {
+            throw new IllegalArgumentException(
+                    "host %s is a multicast or link-local address; use the address at which other nodes reach the node"
+                            .formatted(host));
+        }
     }
 
     static Optional<InetAddress> parseLiteral(String host) {

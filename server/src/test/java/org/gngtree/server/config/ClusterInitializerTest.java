@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -129,7 +130,11 @@ class ClusterInitializerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a.test:8000, a.test:8002, overlap", "localhost, a.test, cannot reach loopback host"})
+    @CsvSource({
+        "a.test:8000, a.test:8002, overlap",
+        "localhost:8000, 127.0.0.1:8000, overlap",
+        "localhost, a.test, cannot reach loopback host"
+    })
     void refusesInconsistentAddresses(String coordinator, String worker, String expectedMessage) {
         assertThatThrownBy(() -> ClusterInitializer.createCluster(
                         directory, parseAddresses(coordinator), parseAddresses(worker)))
@@ -141,6 +146,51 @@ class ClusterInitializerTest {
     @ValueSource(strings = {"", "a.test:", "a.test:65534", "a.test:0", "https://a.test", "0.0.0.0", "a.test@"})
     void refusesMalformedAddress(String address) {
         assertThatThrownBy(() -> NodeAddress.parse(address)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "node_1",
+                "dns",
+                "unix",
+                "-a.test",
+                "a-.test",
+                "a..test",
+                "a.test.",
+                "a.1test",
+                "192.0.2.256",
+                "192.0.2",
+                "192.0.02.1",
+                "1234",
+                "[192.0.2.1]",
+                "[abc]",
+                "[1::2::3]",
+                "[::ffff:192.0.2.1]",
+                "224.0.0.1",
+                "[fe80::1]"
+            })
+    void refusesHostThatNodesCannotConnectTo(String host) {
+        assertThatThrownBy(() -> NodeAddress.parse(host)).hasMessageStartingWith("host ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Node-1", "1a", "1.a.test", "xn--bcher-kva.test", "192.0.2.1", "[2001:DB8::1]"})
+    void acceptedHostIsValidInEndpointAndCertificate(String host) throws IOException {
+        ClusterConfiguration configuration =
+                ClusterInitializer.createCluster(directory, parseAddresses(host), parseAddresses(host));
+
+        assertThat(URI.create(configuration.getEndpoint(configuration.getNode("worker-0")))
+                        .getHost())
+                .isEqualToIgnoringCase(host);
+    }
+
+    @Test
+    void givesDistinctPortsToSpellingsOfOneAddress() throws IOException {
+        assertThat(ClusterInitializer.createCluster(directory, parseAddresses("localhost"), parseAddresses("127.0.0.1"))
+                        .nodes())
+                .extracting(NodeConfiguration::port)
+                .containsExactly(7400, 7403);
     }
 
     @ParameterizedTest
