@@ -87,9 +87,14 @@ final class MemberStarter implements PeerPoller.LocalMember {
                 options.name(),
                 poll.getMaxTerm(),
                 poll.describePositions());
+        if (poll.requiresDamageMarker(options.name())) {
+            storage.markDamaged();
+        }
         if (poll.requiresEmptyLog(options.name())) {
             LOGGER.warn("{} moves its superseded log to the backup directory", options.name());
             storage.discardLog();
+        } else if (poll.isBootstrap()) {
+            storage.markBootstrap();
         }
         storage.raiseTerm(poll.getMaxTerm());
         RatisMember started = new RatisMember(options, poll, stateMachine, poller::findMember, failureHandler);

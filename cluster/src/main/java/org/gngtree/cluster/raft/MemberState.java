@@ -27,11 +27,11 @@ record MemberState(
 
     /** What a member knows about the completeness of its own log. */
     enum Integrity {
-        /** A repair dropped entries, and the member has not caught up since. */
+        /** The log was erased or a repair dropped entries, and the member has not caught up since. */
         DAMAGED,
         /** The disk may be an old copy. */
         UNVERIFIED,
-        /** The member has caught up, or has a {@link RecoveryPermit}. */
+        /** The member has caught up, has a {@link RecoveryPermit}, or awaits the first entry of a new group. */
         VERIFIED
     }
 }

@@ -59,7 +59,7 @@ final class MemberStorage {
             copyToBackup(layout);
             DurableFiles.writeFile(layout.getDamageMarkerFile(), new byte[0]);
         }
-        Integrity integrity = RecoveryPermit.consumePermit(layout) ? Integrity.VERIFIED : Integrity.UNVERIFIED;
+        Integrity integrity = readIntegrity(layout, scan.getPosition());
         long term = readTerm(layout, scan.getPosition().term());
         MemberStorage storage = new MemberStorage(
                 options,
@@ -69,7 +69,7 @@ final class MemberStorage {
                         scan.getPosition(),
                         voters,
                         listNames(scan.getConfiguration().getOldPeersList()),
-                        Files.exists(layout.getDamageMarkerFile()) ? Integrity.DAMAGED : integrity,
+                        integrity,
                         AppliedHistory.readRanges(layout.getAppliedHistoryFile(), Epochs.getEpoch(term))));
         storage.retainFiles(scan);
         return storage;
@@ -84,6 +84,14 @@ final class MemberStorage {
             writeTerm(term);
             state = state.withTerm(term);
         }
+    }
+
+    void markDamaged() throws IOException {
+        DurableFiles.writeFile(layout.getDamageMarkerFile(), new byte[0]);
+    }
+
+    void markBootstrap() throws IOException {
+        DurableFiles.writeFile(layout.getBootstrapMarkerFile(), new byte[0]);
     }
 
     /** Moves the log to the backup directory. */
@@ -144,6 +152,17 @@ final class MemberStorage {
     private void writeTerm(long term) throws IOException {
         String content = "term=" + term + "\nvotedFor=" + options.name() + "\n";
         DurableFiles.writeFile(layout.getTermFile(), content.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static Integrity readIntegrity(StorageLayout layout, LogPosition position) throws IOException {
+        if (!position.equals(LogPosition.EMPTY)) {
+            Files.deleteIfExists(layout.getBootstrapMarkerFile());
+        }
+        boolean verified = RecoveryPermit.consumePermit(layout) || Files.exists(layout.getBootstrapMarkerFile());
+        if (Files.exists(layout.getDamageMarkerFile())) {
+            return Integrity.DAMAGED;
+        }
+        return verified ? Integrity.VERIFIED : Integrity.UNVERIFIED;
     }
 
     /** Returns {@code logTerm} if the stored term is missing or implausible. The poll restores the actual term. */

@@ -76,6 +76,17 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                         || (hasSoleVoter(state) && state.voters().contains(name)));
     }
 
+    /** Returns whether {@code name} is a voter that must count as damaged until it has caught up. */
+    boolean requiresDamageMarker(String name) {
+        return getVoters().contains(name) && !isBootstrap() && hasLostEntries(getState(name));
+    }
+
+    /** Returns whether no member shows that the group has ever had an entry. */
+    boolean isBootstrap() {
+        return getBestState().position().equals(LogPosition.EMPTY)
+                && states.values().stream().noneMatch(state -> state.integrity() == Integrity.DAMAGED);
+    }
+
     private MemberState getState(String name) {
         return Objects.requireNonNull(states.get(name));
     }
@@ -93,8 +104,7 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
     }
 
     private Optional<String> checkVoters(List<String> voters) {
-        if (getBestState().position().equals(LogPosition.EMPTY)
-                && states.values().stream().noneMatch(state -> state.integrity() == Integrity.DAMAGED)) {
+        if (isBootstrap()) {
             return checkReplies(voters, voters.size());
         }
         List<String> lostNames = voters.stream()
@@ -103,7 +113,7 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
         int majorityCount = voters.size() / 2 + 1;
         if (lostNames.size() >= majorityCount) {
             return Optional.of("the logs of " + lostNames
-                    + ", a majority of the voters, are empty, damaged or superseded. Start them with their original disks, or "
+                    + ", a majority of the voters, are empty, damaged or outdated. Start them with their original disks, or "
                     + FORCED_RECOVERY_STEP);
         }
         // No other voter can show that the group has grown since a sole voter's disk was copied.
@@ -127,11 +137,12 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
     }
 
     private boolean hasLostEntries(MemberState state) {
-        // A crash during the first election leaves voters that have a term but not yet the leader's first entry.
-        boolean awaitsFirstEntry = state.term() > 0 && getBestState().position().index() == 0;
         return state.integrity() == Integrity.DAMAGED
                 || isSuperseded(state)
-                || (state.position().equals(LogPosition.EMPTY) && !awaitsFirstEntry);
+                || (state.position().equals(LogPosition.EMPTY) && state.integrity() != Integrity.VERIFIED)
+                || (hasSoleVoter(state)
+                        && hasSoleVoter(getBestState())
+                        && state.position().isBefore(getBestState().position()));
     }
 
     private boolean isSuperseded(MemberState state) {

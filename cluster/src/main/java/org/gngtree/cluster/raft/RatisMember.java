@@ -169,9 +169,12 @@ final class RatisMember implements Closeable {
         return history;
     }
 
-    /** Makes the applied history durable, and deletes the damage marker once the member has caught up. */
+    /** Makes the applied history durable, and deletes the marker files that no longer apply. */
     void syncProgress() throws IOException {
         history.syncFile();
+        if (!history.getRanges().isEmpty()) {
+            Files.deleteIfExists(layout.getBootstrapMarkerFile());
+        }
         if (damaged && gate.isCaughtUp()) {
             Files.deleteIfExists(layout.getDamageMarkerFile());
             DurableFiles.syncPath(layout.getDamageMarkerFile().resolveSibling("."));

@@ -35,9 +35,14 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("applied-history");
     }
 
-    /** Exists from a repair that dropped entries until the member has caught up. */
+    /** Exists from the detection of lost entries until the member has caught up. */
     Path getDamageMarkerFile() {
         return groupDirectory.resolveSibling("damaged");
+    }
+
+    /** Exists from the start of a new group until the first entry arrives, and shows that the log was not erased. */
+    Path getBootstrapMarkerFile() {
+        return groupDirectory.resolveSibling("bootstrap");
     }
 
     Path getRecoveryPermitFile() {

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -140,6 +142,32 @@ class StaleQuorumTest {
             group.stopMembers(group.listIndexes());
             RatisLog.forceRecovery(group.createOptions(0));
             group.acceptLoss(appliedIds);
+            group.startGroup(1);
+        }
+    }
+
+    /** Only the first leader has an entry, as after two erasures, but the other two have bootstrap markers. */
+    @Test
+    void crashDuringFirstElectionRequiresNoForcedRecovery() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.retainRaftLinks((source, destination) -> false);
+            group.startMembers(0, 1, 2);
+            IntStream.range(0, 3).forEach(group::awaitOpenPort);
+            group.stopMembers(0, 1, 2);
+            RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
+            group.createOptions(0)
+                    .members()
+                    .forEach(member -> configuration.addPeers(
+                            RatisSettings.createPeer(member).getRaftPeerProto()));
+            MemberStorage.openStorage(group.createOptions(0), false);
+            SegmentFile.writeFile(
+                    group.getLayout(0).getLogDirectory(),
+                    LogEntryProto.newBuilder()
+                            .setTerm(1)
+                            .setConfigurationEntry(configuration)
+                            .build());
+            group.healLinks();
+
             group.startGroup(1);
         }
     }
