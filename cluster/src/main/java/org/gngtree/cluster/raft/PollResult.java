@@ -50,6 +50,12 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
 
     /** Returns why the poll is not sufficient, with the operator's recovery step. */
     Optional<String> findObstacle() {
+        if (Epochs.getEpoch(getMaxTerm())
+                > Epochs.getEpoch(getBestState().position().term())) {
+            return Optional.of(
+                    "no coordinator with the log of the latest forced recovery has replied. Start one or, if they are lost, "
+                            + FORCED_RECOVERY_STEP);
+        }
         return findConflict()
                 .or(() -> checkVoters(getVoters()))
                 .or(() -> checkVoters(getBestState().previousVoters()));
@@ -117,9 +123,10 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                     + FORCED_RECOVERY_STEP);
         }
         // No other voter can show that the group has grown since a sole voter's disk was copied.
-        MemberState soleVoter =
-                hasSoleVoter(getBestState()) && !voters.isEmpty() ? states.get(voters.getFirst()) : null;
-        if (soleVoter != null && soleVoter.integrity() != Integrity.VERIFIED) {
+        MemberState soleVoter = getVoters().size() == 1 ? states.get(getVoters().getFirst()) : null;
+        if (soleVoter != null
+                && soleVoter.integrity() != Integrity.VERIFIED
+                && !states.keySet().containsAll(configuredNames)) {
             return checkReplies(configuredNames, configuredNames.size());
         }
         // The replies must intersect every commit quorum in one member more than there are stale disks.

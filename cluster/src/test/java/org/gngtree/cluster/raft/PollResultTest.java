@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gngtree.cluster.raft.MemberState.Integrity;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
 
 /** Checks how many replies a starting member requires. */
@@ -34,6 +35,29 @@ class PollResultTest {
         assertThat(isSufficient(List.of("a", "b"), THREE, "ab", "")).isFalse();
         assertThat(isSufficient(List.of("a", "b"), THREE, "abc", "")).isTrue();
         assertThat(isSufficient(THREE, List.of(), "abd", "")).isFalse();
+    }
+
+    /** Member a may have completed the change alone, and added other members, before its disk was restored. */
+    @Test
+    void changeToSoleVoterRequiresAllConfiguredMembers() {
+        MemberState state = new MemberState(
+                1, new LogPosition(1, 5), List.of("a"), List.of("a", "b"), Integrity.UNVERIFIED, List.of());
+
+        assertThat(new PollResult(Map.of("a", state, "b", state), THREE)
+                        .findObstacle()
+                        .orElseThrow())
+                .contains("[c]", "--force-recovery");
+        assertThat(new PollResult(Map.of("a", state, "b", state, "c", state), THREE).findObstacle())
+                .isEmpty();
+    }
+
+    @Test
+    void termOfLaterEpochRequiresLogOfThatEpoch() {
+        MemberState state = new MemberState(
+                1, new LogPosition(1, 5), List.of("a", "b"), List.of(), Integrity.UNVERIFIED, List.of());
+        PollResult poll = new PollResult(Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
+
+        assertThat(poll.findObstacle().orElseThrow()).contains("latest forced recovery");
     }
 
     /** Each letter of {@code withLog} and {@code withoutLog} is a member that replied. */
