@@ -31,9 +31,13 @@ Refusing such files was the alternative, but daily files often have equal row co
 Writing the digest back after a match would save later parsing. It was not built, because it would overwrite
 fingerprints that other programs chose.
 
+At first, two different digests decided that files differ. The independent check then compressed an imported directory with
+gzip, as log rotation does: every file was appended again, and a removed one returned. Rows are now compared whenever no
+digest matches, which also covers changed line ends and converted formats.
+
 ## Removals
 
-The catalog keeps the name and fingerprint of a removed file, and its checksums if it has no digest. A flag in the
+The catalog keeps the name and fingerprint of a removed file, and its checksums. A flag in the
 command enables that, so entries of 0.1.0 replay to the same state. The same holds for the check of a rollback, which
 compares with the latest version: a file that is still being served is not brought back by anything.
 

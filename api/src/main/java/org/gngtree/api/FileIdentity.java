@@ -13,10 +13,6 @@ public record FileIdentity(
     /** Starts a fingerprint of the form {@code sha256:<digest of the file>:<digest of the read options>}. */
     public static final String CONTENT_FINGERPRINT_PREFIX = "sha256:";
 
-    public boolean hasContentFingerprint() {
-        return fingerprint != null && fingerprint.startsWith(CONTENT_FINGERPRINT_PREFIX);
-    }
-
     /** The hexadecimal checksums of one chunk. */
     public record ChunkChecksums(
             int rowCount, String rowChecksum, @Nullable String labelChecksum) {}

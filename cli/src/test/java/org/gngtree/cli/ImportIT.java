@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.console.Console;
@@ -128,6 +130,14 @@ class ImportIT {
         CommandResult nightly = runApiCommand("dataset", "import", dataset, renamed, "--skip-imported", reader);
         assertThat(nightly.parseJson().get("row_count").asLong()).isEqualTo(2);
         assertThat(nightly.err()).contains("b.csv, which was removed");
+
+        Path compressed = Files.createDirectory(shared.resolve(dataset + "-compressed"));
+        for (String name : List.of("a.csv", "b.csv")) {
+            try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed.resolve(name + ".gz")))) {
+                Files.copy(renamed.resolve(name), output);
+            }
+        }
+        assertThat(importRows(dataset, compressed, "--skip-imported", reader)).isEqualTo(2);
         assertThat(importRows(dataset, renamed.resolve("b.csv"), reader)).isEqualTo(4);
     }
 

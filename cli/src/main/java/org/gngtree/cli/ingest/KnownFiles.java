@@ -46,16 +46,9 @@ final class KnownFiles {
                 .or(() -> Optional.ofNullable(removedByContent.get(fingerprints.getContentPrefix(input))));
     }
 
-    /**
-     * Returns a file with the same rows, among those whose fingerprint does not decide: it has no content digest, or the
-     * same digest with other read options. Labels are compared if both files have them.
-     */
+    /** Returns a file with the same rows, whatever its bytes. Labels are compared if both files have them. */
     Optional<FileIdentity> findByRows(VectorFile file) throws IOException {
-        String contentPrefix = fingerprints.getContentPrefix(file.input());
-        List<FileIdentity> candidates = filesByRowCount.getOrDefault(file.rowCount(), List.of()).stream()
-                .filter(known -> !known.hasContentFingerprint()
-                        || String.valueOf(known.fingerprint()).startsWith(contentPrefix))
-                .toList();
+        List<FileIdentity> candidates = filesByRowCount.getOrDefault(file.rowCount(), List.of());
         Optional<FileIdentity> match = compareRows(file, candidates);
         if (match.isPresent()
                 || candidates.isEmpty()

@@ -48,11 +48,9 @@ public record InputFile(
         return new FileIdentity(id, name, endBuildId != null, fingerprint, checksums);
     }
 
-    /** Returns what the dataset keeps of a removed file. A content fingerprint makes the checksums redundant. */
+    /** Returns what the dataset keeps of a removed file. */
     FileIdentity toRemovalRecord() {
-        FileIdentity identity = toIdentity();
-        return new FileIdentity(
-                id, name, true, fingerprint, identity.hasContentFingerprint() ? List.of() : identity.chunks());
+        return new FileIdentity(id, name, true, fingerprint, toIdentity().chunks());
     }
 
     /** Returns the public view of this file. */

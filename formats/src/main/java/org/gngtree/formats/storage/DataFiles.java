@@ -24,7 +24,7 @@ final class DataFiles {
 
     private DataFiles() {}
 
-    /** Returns whether a file has the extension or magic number of a data format, is JSON Lines, or starts with mostly numbers. */
+    /** Returns whether a file has the extension or magic number of a data format, is JSON Lines or an array of records, or starts with mostly numbers. */
     static boolean resemblesData(FileTree tree, String location) throws IOException {
         if (AUXILIARY_NAME.matcher(location).matches() || !tree.isFile(location)) {
             return false;
@@ -45,6 +45,7 @@ final class DataFiles {
         long numberCount = tokens.stream().filter(NUMBER.asMatchPredicate()).count();
         return MAGIC_NUMBERS.stream().anyMatch(prefix::startsWith)
                 || (numberCount > 1 && 2 * numberCount > tokens.size())
+                || prefix.matches("(?s)\\[\\s*[\\[{].*")
                 || (prefix.startsWith("{") && prefix.contains("\n{"));
     }
 }

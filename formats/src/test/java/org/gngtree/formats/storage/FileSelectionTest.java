@@ -71,6 +71,7 @@ class FileSelectionTest {
         "1.txt, 0.5 1.5",
         "part-00000, '1,2'",
         "000000_0, PAR1",
+        "1.json, '[{\"x\":0.5,\"y\":1.5}]'",
         "1.json, '{\"v\":[1,2,3]}'"
     })
     void refusesDirectoryWithUnreadDataFile(String name, String contents) throws IOException {
