@@ -152,3 +152,19 @@ def test_running_import_sends_keepalives_and_can_be_aborted(client, new_dataset,
     assert sent_paths.count(f"/datasets/{new_dataset.name}/imports") >= 2
     assert [(entry.dataset, entry.resumable) for entry in listed] == [(new_dataset.name, False)]
     assert client.list_imports() == []
+
+
+@pytest.mark.parametrize("offsets", [np.arange(200), np.arange(200) / 7])
+def test_axis_that_collapses_in_float32_needs_allow_rounding(new_dataset, offsets):
+    rows = np.column_stack([offsets, 1_700_000_000 + offsets])
+
+    with pytest.raises(ValueError, match=r"rows\[1, 1\].*allow_rounding=True"):
+        new_dataset.import_rows(rows)
+
+    assert new_dataset.import_rows(rows, allow_rounding=True).row_count == 200
+
+
+def test_ordinary_float64_embeddings_import(new_dataset):
+    rows = np.random.default_rng(1).normal(loc=[0, 100, 0], scale=[1, 1, 0], size=(50_000, 3))
+
+    assert new_dataset.import_rows(rows).row_count == 50_000

@@ -69,6 +69,7 @@ class Dataset:
         *,
         file_name: str | None = None,
         normalize: bool = False,
+        allow_rounding: bool = False,
     ) -> DatasetStatus:
         """Creates the dataset or appends to it: all rows or none. They become searchable with the next build.
 
@@ -78,9 +79,10 @@ class Dataset:
             labels: One string per row, which searches return beside the ids.
             file_name: The name under which `list_files` shows these rows.
             normalize: Whether to scale each row to length 1. All imports of a dataset must agree.
+            allow_rounding: Whether to accept an axis whose distinct values collapse in float32, as timestamps do.
         """
         snapshot = self._generations.get_snapshot()
-        options = ImportOptions(file_name, get_column_names(rows), normalize)
+        options = ImportOptions(file_name, get_column_names(rows), normalize, allow_rounding)
         status = import_rows(self._caller, self._path, check_array("rows", rows, 2), labels, options)
         self._generations.record_reply(self.name, status.generation, snapshot)
         return status

@@ -15,6 +15,7 @@ from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
 from ._request import Request, create_idempotency_header, encode_json
+from ._rounding import check_rounding
 
 LabelSequence = Sequence[str] | NDArray[Any]
 
@@ -32,6 +33,7 @@ class ImportOptions(NamedTuple):
     file_name: str | None
     column_names: list[str]
     normalize: bool
+    allow_rounding: bool
 
 
 def import_rows(
@@ -55,7 +57,7 @@ def import_rows(
     finished = Event()
     Thread(target=_send_keepalives, args=(caller, begin_request, finished), daemon=True).start()
     try:
-        chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options.normalize)
+        chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options)
         chunk_count = _upload_chunks(caller, import_path, chunks, options.file_name)
         return parse_dataset_status(
             caller.execute_request(Request("POST", f"{import_path}/commit?chunk_count={chunk_count}"))
@@ -76,7 +78,7 @@ def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: E
 
 
 def _split_into_chunks(
-    rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int, normalize: bool
+    rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int, options: ImportOptions
 ) -> Iterator[_Chunk]:
     start = 0
     while start < len(rows):
@@ -86,7 +88,9 @@ def _split_into_chunks(
             chunk_row_count = min(chunk_row_count, len(rows) - start + 1) // 2
             continue
         values = round_to_float32("rows", rows[start:end], start)
-        yield _Chunk((normalize_rows(values, start) if normalize else values).tobytes(), labels_body)
+        if not options.allow_rounding:
+            check_rounding(rows[start:end], values, start)
+        yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), labels_body)
         start = end
 
 
