@@ -50,6 +50,12 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
 
     /** Returns why the poll is not sufficient, with the operator's recovery step. */
     Optional<String> findObstacle() {
+        if (Epochs.getEpoch(getMaxTerm())
+                > Epochs.getEpoch(getBestState().position().term())) {
+            return Optional.of(
+                    "no coordinator with the log of the latest forced recovery has replied. Start one or, if they are lost, "
+                            + FORCED_RECOVERY_STEP);
+        }
         return findConflict()
                 .or(() -> checkVoters(getVoters()))
                 .or(() -> checkVoters(getBestState().previousVoters()));
@@ -76,6 +82,17 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                         || (hasSoleVoter(state) && state.voters().contains(name)));
     }
 
+    /** Returns whether {@code name} is a voter that must count as damaged until it has caught up. */
+    boolean requiresDamageMarker(String name) {
+        return getVoters().contains(name) && !isBootstrap() && hasLostEntries(getState(name));
+    }
+
+    /** Returns whether no member shows that the group has ever had an entry. */
+    boolean isBootstrap() {
+        return getBestState().position().equals(LogPosition.EMPTY)
+                && states.values().stream().noneMatch(state -> state.integrity() == Integrity.DAMAGED);
+    }
+
     private MemberState getState(String name) {
         return Objects.requireNonNull(states.get(name));
     }
@@ -93,8 +110,7 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
     }
 
     private Optional<String> checkVoters(List<String> voters) {
-        if (getBestState().position().equals(LogPosition.EMPTY)
-                && states.values().stream().noneMatch(state -> state.integrity() == Integrity.DAMAGED)) {
+        if (isBootstrap()) {
             return checkReplies(voters, voters.size());
         }
         List<String> lostNames = voters.stream()
@@ -103,13 +119,14 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
         int majorityCount = voters.size() / 2 + 1;
         if (lostNames.size() >= majorityCount) {
             return Optional.of("the logs of " + lostNames
-                    + ", a majority of the voters, are empty, damaged or superseded. Start them with their original disks, or "
+                    + ", a majority of the voters, are empty, damaged or outdated. Start them with their original disks, or "
                     + FORCED_RECOVERY_STEP);
         }
         // No other voter can show that the group has grown since a sole voter's disk was copied.
-        MemberState soleVoter =
-                hasSoleVoter(getBestState()) && !voters.isEmpty() ? states.get(voters.getFirst()) : null;
-        if (soleVoter != null && soleVoter.integrity() != Integrity.VERIFIED) {
+        MemberState soleVoter = getVoters().size() == 1 ? states.get(getVoters().getFirst()) : null;
+        if (soleVoter != null
+                && soleVoter.integrity() != Integrity.VERIFIED
+                && !states.keySet().containsAll(configuredNames)) {
             return checkReplies(configuredNames, configuredNames.size());
         }
         // The replies must intersect every commit quorum in one member more than there are stale disks.
@@ -127,11 +144,12 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
     }
 
     private boolean hasLostEntries(MemberState state) {
-        // A crash during the first election leaves voters that have a term but not yet the leader's first entry.
-        boolean awaitsFirstEntry = state.term() > 0 && getBestState().position().index() == 0;
         return state.integrity() == Integrity.DAMAGED
                 || isSuperseded(state)
-                || (state.position().equals(LogPosition.EMPTY) && !awaitsFirstEntry);
+                || (state.position().equals(LogPosition.EMPTY) && state.integrity() != Integrity.VERIFIED)
+                || (hasSoleVoter(state)
+                        && hasSoleVoter(getBestState())
+                        && state.position().isBefore(getBestState().position()));
     }
 
     private boolean isSuperseded(MemberState state) {
