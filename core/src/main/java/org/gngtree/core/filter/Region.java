@@ -147,12 +147,8 @@ public record Region(Hyperbox box, float[] centre, double radius) {
 
     /** Returns false only if no row of this region lies in {@code queryBox}. */
     public boolean intersectsBox(Hyperbox queryBox) {
-        for (int axis = 0; axis < centre.length; axis++) {
-            float queryLower = queryBox.lower()[axis];
-            float queryUpper = queryBox.upper()[axis];
-            if (queryLower > box.upper()[axis] || queryUpper < box.lower()[axis] || queryLower > queryUpper) {
-                return false;
-            }
+        if (!BoxBounds.intersectsBox(queryBox, box)) {
+            return false;
         }
         double centreDistance =
                 RegionKernels.SELECTED.estimateSquaredBoxDistance(centre, queryBox.lower(), queryBox.upper());

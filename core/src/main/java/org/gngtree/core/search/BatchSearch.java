@@ -1,29 +1,41 @@
 package org.gngtree.core.search;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
-import java.util.stream.IntStream;
-import org.gngtree.core.filter.Region;
-import org.gngtree.core.shard.IndexNode;
+import java.util.Map;
 import org.gngtree.core.shard.IndexSubtree;
-import org.gngtree.core.shard.ShardIndex;
 
 /**
  * An exact search for a batch of tasks that does no I/O. The caller alternates {@link #findRowsToMeasure} and {@link
  * #acceptMeasurements} until no rows are requested. Calls may come from different threads, one at a time.
+ *
+ * <p>A range query normally takes one round and a kNN query two. A task with more candidates than {@link
+ * #getMaxCandidateCount} pauses its scan until they are measured.
  */
 public final class BatchSearch {
-    private static final int MAX_ROUND_ROW_COUNT = 65_536;
+    /** The tasks of a batch share this many candidates per round, within the next two limits. */
+    private static final int BATCH_CANDIDATE_COUNT = 131_072;
 
-    private final List<State> states;
+    private static final int MIN_TASK_CANDIDATE_COUNT = 1024;
+    private static final int MAX_TASK_CANDIDATE_COUNT = 32_768;
+    private static final int CANDIDATES_PER_KNN_HIT = 8;
+
+    private final List<TaskSearch> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
-    private final List<State> requesters = new ArrayList<>();
+    private final List<TaskSearch> requesters = new ArrayList<>();
 
     public BatchSearch(List<IndexTask> tasks) {
-        states = tasks.stream().map(State::new).toList();
+        for (IndexTask task : tasks) {
+            searches.add(new TaskSearch(task, getMaxCandidateCount(task.query(), tasks.size())));
+        }
+    }
+
+    /** Returns the most rows that one of {@code taskCount} tasks holds as candidates, and so requests in one round. */
+    public static int getMaxCandidateCount(Query query, int taskCount) {
+        return Math.clamp(BATCH_CANDIDATE_COUNT / taskCount, MIN_TASK_CANDIDATE_COUNT, MAX_TASK_CANDIDATE_COUNT)
+                + (query instanceof Query.Knn knn ? CANDIDATES_PER_KNN_HIT * knn.k() : 0);
     }
 
     /** Returns one result per task. */
@@ -44,81 +56,52 @@ public final class BatchSearch {
 
     /** Continues the search, and returns the requests of the next round, or none if the search has finished. */
     public List<RowRequest> findRowsToMeasure() {
-        requests.clear();
-        requesters.clear();
-        for (State state : states) {
-            for (int rowCount = 0; rowCount < MAX_ROUND_ROW_COUNT && !state.leaves.isEmpty(); ) {
-                Leaf leaf = state.leaves.remove();
-                IndexNode node = leaf.node;
-                if (state.collector.canAccept(node.minId(), node.maxId(), leaf.lowerBound)
-                        && !state.updateCancellation()) {
-                    requests.add(new RowRequest(
-                            state.task.query(),
-                            leaf.shard,
-                            IntStream.range(node.firstRow(), node.getEndRow()).toArray(),
-                            leaf.shard.getIds(node.firstRow(), node.rowCount())));
-                    requesters.add(state);
-                    state.counts.countLeaf(node.rowCount());
-                    rowCount += node.rowCount();
-                }
+        if (!requests.isEmpty()) {
+            throw new IllegalStateException(
+                    "%d requests of the last round have no measurements".formatted(requests.size()));
+        }
+        for (boolean isPaused = true; isPaused && requests.isEmpty(); ) {
+            for (List<SubtreePass> passes = planPasses(); !passes.isEmpty(); passes = planPasses()) {
+                passes.forEach(SubtreePass::scanSubtree);
             }
+            isPaused = searches.stream().anyMatch(TaskSearch::isPaused);
+            searches.forEach(this::addRequests);
         }
         return List.copyOf(requests);
     }
 
     /** Takes the result of {@link RowStore#measureRows} for the last round. */
     public void acceptMeasurements(List<double[]> measurements) {
-        for (int index = 0; index < requests.size(); index++) {
-            State state = requesters.get(index);
-            long[] ids = requests.get(index).ids();
-            state.counts.countRead(ids.length);
-            for (int row = 0; row < ids.length; row++) {
-                state.collector.offerHit(ids[row], measurements.get(index)[row]);
-                state.counts.countComparison();
-            }
-            state.updateCancellation();
+        if (measurements.size() != requests.size()) {
+            throw new IllegalArgumentException(
+                    "got measurements for %d requests, expected %d".formatted(measurements.size(), requests.size()));
         }
+        for (int index = 0; index < requests.size(); index++) {
+            requesters.get(index).acceptMeasurements(requests.get(index).ids(), measurements.get(index));
+        }
+        requests.clear();
+        requesters.clear();
     }
 
     /** Returns one result per task, once the search has finished. */
     public List<SearchResult> getResults() {
-        return states.stream()
-                .map(state -> new SearchResult(state.isCancelled ? null : state.collector.toHits(), state.counts))
-                .toList();
+        return searches.stream().map(TaskSearch::getResult).toList();
     }
 
-    private record Leaf(ShardIndex shard, IndexNode node, double lowerBound) {}
+    private void addRequests(TaskSearch search) {
+        for (RowRequest request : search.takeRequests()) {
+            requests.add(request);
+            requesters.add(search);
+        }
+    }
 
-    private static final class State {
-        private final IndexTask task;
-        private final HitCollector collector;
-        private final SearchCounts counts = new SearchCounts();
-        private final Queue<Leaf> leaves = new ArrayDeque<>();
-        private boolean isCancelled;
-
-        State(IndexTask task) {
-            this.task = task;
-            collector = new HitCollector(task.query(), task.bound());
-            QueryShape shape = QueryShape.of(task.query());
-            for (ShardIndex shard : task.shards()) {
-                task.query().checkDimension(shard.getDimension());
-                for (IndexSubtree subtree : shard.getSubtrees()) {
-                    for (IndexNode leaf : subtree.getRoot().listLeaves()) {
-                        Region region = new Region(
-                                leaf.box(),
-                                subtree.getRegion().centre(),
-                                subtree.getRegion().radius());
-                        leaves.add(new Leaf(
-                                shard, leaf, shape.measureRegion(region).lowerBound()));
-                    }
-                }
+    private List<SubtreePass> planPasses() {
+        Map<IndexSubtree, SubtreePass> passes = new LinkedHashMap<>();
+        for (TaskSearch search : searches) {
+            for (SubtreeVisit visit : search.planPass()) {
+                passes.computeIfAbsent(visit.subtree(), SubtreePass::new).addVisit(search, visit);
             }
         }
-
-        boolean updateCancellation() {
-            counts.setHitCount(collector.getHitCount());
-            isCancelled = isCancelled || task.shouldCancel().test(counts);
-            return isCancelled;
-        }
+        return List.copyOf(passes.values());
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One query on some open shards.
  *
  * @param bound for a kNN query, rows with a greater squared distance are omitted; other queries ignore it
- * @param shouldCancel is tested before each subtree and after rows were read
+ * @param shouldCancel is tested before each segment and for each compared row
  * @param route null if only the subtrees' own regions exclude them
  */
 public record IndexTask(

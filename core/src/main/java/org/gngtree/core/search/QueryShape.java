@@ -1,18 +1,22 @@
 package org.gngtree.core.search;
 
+import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.filter.BallFilter;
+import org.gngtree.core.filter.BoxBounds;
 import org.gngtree.core.filter.BoxFilter;
 import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.filter.ReferenceDistance;
 import org.gngtree.core.filter.Region;
+import org.gngtree.core.shard.ExactRows;
 import org.gngtree.core.tree.Hyperbox;
 
 /**
  * The geometry of a query. A box is treated as a distance function that is 0 inside and +infinity outside, so that one
  * traversal serves all query types.
  */
-sealed interface QueryShape {
+sealed interface QueryShape extends ExactRows.AxisTerm {
     static QueryShape of(Query query) {
         return switch (query) {
             case Query.Knn knn -> new Ball(knn.vector());
@@ -39,6 +43,11 @@ sealed interface QueryShape {
     double tightenLowerBound(Region region, double lowerBound, double limit);
 
     LeafFilter createFilter();
+
+    /** Returns at most the distance of every row in {@code nodeBox}, without a rounding margin near {@code limit}. */
+    double measureBox(Hyperbox nodeBox, double limit);
+
+    CodeProbe createProbe(CodeBasis basis);
 
     /**
      * The squared distances from a query to a region.
@@ -84,6 +93,23 @@ sealed interface QueryShape {
         @Override
         public LeafFilter createFilter() {
             return new BallFilter(vector);
+        }
+
+        @Override
+        public double measureBox(Hyperbox nodeBox, double limit) {
+            return BoxBounds.computeLowerBound(nodeBox, vector, limit);
+        }
+
+        /** The sum of these terms in axis order is the {@link ReferenceDistance}, bit for bit. */
+        @Override
+        public double computeTerm(int axis, float value) {
+            double difference = (double) vector[axis] - value;
+            return difference * difference;
+        }
+
+        @Override
+        public CodeProbe createProbe(CodeBasis basis) {
+            return CodeProbe.createForVector(basis, vector);
         }
     }
 
@@ -145,6 +171,21 @@ sealed interface QueryShape {
         @Override
         public LeafFilter createFilter() {
             return new BoxFilter(box);
+        }
+
+        @Override
+        public double measureBox(Hyperbox nodeBox, double limit) {
+            return BoxBounds.intersectsBox(box, nodeBox) ? 0 : Double.POSITIVE_INFINITY;
+        }
+
+        @Override
+        public double computeTerm(int axis, float value) {
+            return (value < box.lower()[axis] || value > box.upper()[axis]) ? Double.POSITIVE_INFINITY : 0;
+        }
+
+        @Override
+        public CodeProbe createProbe(CodeBasis basis) {
+            return CodeProbe.createForBox(basis, box.lower(), box.upper());
         }
     }
 }

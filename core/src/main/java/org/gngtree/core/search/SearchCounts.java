@@ -12,26 +12,27 @@ public final class SearchCounts {
     private long readCount;
     private long hitCount;
 
-    /** Returns the rows in the leaves whose codes or projected codes were scanned. */
+    /** Returns the rows that no test of a tree node excluded. */
     public long getFilteredRowCount() {
         return filteredRowCount;
     }
 
-    /** Returns the rows that passed all filters and were compared exactly. */
+    /** Returns the rows that passed all filters, which include all hits. */
     public long getComparedRowCount() {
         return comparedRowCount;
     }
 
-    /** Returns the rows read from files, including those between compared rows that shared a read. */
+    /** Returns the rows whose values were used: measured by a {@link RowStore}, or decoded from the index. */
     public long getReadRowCount() {
         return readRowCount;
     }
 
+    /** Returns the number of {@link RowRequest}s. */
     public long getReadCount() {
         return readCount;
     }
 
-    /** Returns the size that the answer had when cancellation was last tested. A range query has at least as many hits. */
+    /** Returns the hits that were certain when cancellation was last tested. A range query has at least as many. */
     public long getHitCount() {
         return hitCount;
     }
@@ -66,8 +67,12 @@ public final class SearchCounts {
         hitCount = count;
     }
 
-    void countLeaf(int rowCount) {
+    void countFilteredRows(int rowCount) {
         filteredRowCount += rowCount;
+    }
+
+    void countDecodedRows(int rowCount) {
+        readRowCount += rowCount;
     }
 
     void countComparison() {

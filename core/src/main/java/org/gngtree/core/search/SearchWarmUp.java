@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
-import org.gngtree.core.shard.Shard;
-import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
-/** Exercises shard writing and all query types on synthetic rows, for the JIT compiler. */
+/** Exercises index writing and all query types on synthetic rows, for the JIT compiler. */
 final class SearchWarmUp {
     private static final int DIMENSION = 64;
     private static final int LEAF_COUNT = 32;
@@ -39,23 +39,35 @@ final class SearchWarmUp {
         try {
             for (int index = 0; index < WRITE_COUNT; index++) {
                 file.reset();
-                ShardWriter.write(file, INSTANCE_ID, subtrees);
+                IndexWriter.write(file, INSTANCE_ID, subtrees);
             }
-            List<Shard> shards = List.of(Shard.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, true));
+            List<ShardIndex> shards = List.of(ShardIndex.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID));
             for (int index = 0; index < BATCH_COUNT; index++) {
-                List<SearchTask> tasks = new ArrayList<>();
+                List<IndexTask> tasks = new ArrayList<>();
                 while (tasks.size() <= index % 3) {
                     Query query = Query.fromBytes(createQuery(random).toBytes());
-                    tasks.add(SearchTask.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
+                    tasks.add(IndexTask.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
                 }
-                ShardSearcher.runTasks(tasks);
+                BatchSearch.run(
+                        tasks,
+                        requests -> requests.stream()
+                                .map(request -> measureRows(subtrees, request))
+                                .toList());
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("an in-memory shard cannot fail", exception);
         }
     }
 
-    /** Only rows whose variance is concentrated get projected codes. */
+    private static double[] measureRows(List<Subtree> subtrees, RowRequest request) {
+        int rowCount = LEAF_COUNT * LEAF_SIZE;
+        return IntStream.of(request.rowIndexes())
+                .mapToDouble(row -> request.query()
+                        .measureRow(subtrees.get(row / rowCount).rows().getValues(), row % rowCount * DIMENSION))
+                .toArray();
+    }
+
+    /** Rows whose variance is concentrated are mostly excluded by the first stage of a scan. */
     private static Subtree createSubtree(SplittableRandom random, boolean isConcentrated) {
         RowBlock rows = new RowBlock(DIMENSION, LEAF_COUNT * LEAF_SIZE);
         for (int row = 0; row < LEAF_COUNT * LEAF_SIZE; row++) {

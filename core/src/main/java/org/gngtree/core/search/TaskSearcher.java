@@ -117,7 +117,7 @@ final class TaskSearcher {
                 continue;
             }
             int rowCount = codes.getRowCount(leafIndex);
-            counts.countLeaf(rowCount);
+            counts.countFilteredRows(rowCount);
             if (filter.selectRows(leafIndex, scanner.getMasks(rowCount))) {
                 ShardNode leaf = subtree.getLeaves().get(leafIndex);
                 double lowerBound = tightenLowerBound(
@@ -153,7 +153,7 @@ final class TaskSearcher {
             return;
         }
         if (node.isLeaf()) {
-            counts.countLeaf(node.rowCount());
+            counts.countFilteredRows(node.rowCount());
             LeafCodes.selectAllRows(node.rowCount(), scanner.getMasks(node.rowCount()));
             if (scanner.scanLeaf(subtree, node, lowerBound)) {
                 updateCancellation();

@@ -2,6 +2,10 @@ package org.gngtree.core.shard;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.io.SectionReader;
@@ -9,21 +13,32 @@ import org.gngtree.core.io.SectionReader;
 /** One subtree of a {@link ShardIndex}. Immutable. */
 public final class IndexSubtree {
     /** The heap size of a node's objects without the contents of their arrays. */
-    private static final int NODE_OVERHEAD_BYTES = 160;
+    static final int NODE_OVERHEAD_BYTES = 160;
 
     private final IndexNode root;
     private final Region region;
     private final IdColumn ids;
+    private final SegmentSpan span;
+    private final int[] segmentStarts;
+    private final List<IndexSegment> segments = new ArrayList<>();
     private final long memoryBytes;
 
     /** Reads the frames that {@link IndexSubtreeWriter} wrote. */
-    IndexSubtree(SectionReader reader, int dimension, int firstRow) throws IOException {
+    IndexSubtree(SectionReader reader, CodeBasis basis, int dimension, int firstRow) throws IOException {
         byte[] nodeBytes = reader.readFrame();
         root = IndexNode.readFrom(Buffers.wrap(nodeBytes), dimension, firstRow);
         ids = new IdColumn(root, reader.readFrame());
+        span = SegmentSpan.divideNode(root);
+        segmentStarts = span.streamSegments().mapToInt(SegmentSpan::firstRow).toArray();
+        for (SegmentSpan segment : span.streamSegments().toList()) {
+            segments.add(new IndexSegment(reader, basis, segment));
+        }
         ByteBuffer ball = Buffers.wrap(reader.readFrame());
         region = new Region(root.box(), Buffers.getFloats(ball, dimension), ball.getDouble());
-        memoryBytes = nodeBytes.length + root.streamNodes().count() * NODE_OVERHEAD_BYTES + ids.getBytes().length;
+        memoryBytes = segments.stream().mapToLong(IndexSegment::getMemoryBytes).sum()
+                + nodeBytes.length
+                + root.streamNodes().count() * NODE_OVERHEAD_BYTES
+                + ids.getBytes().length;
     }
 
     public IndexNode getRoot() {
@@ -38,6 +53,16 @@ public final class IndexSubtree {
     /** Returns the id at a row index of the shard that belongs to this subtree. */
     public long getId(int row) {
         return ids.getId(row);
+    }
+
+    /** Returns the span of all rows. */
+    public SegmentSpan getSpan() {
+        return span;
+    }
+
+    /** Returns the rows of a segment at or below {@link #getSpan}. */
+    public IndexSegment getSegment(SegmentSpan segment) {
+        return segments.get(Arrays.binarySearch(segmentStarts, segment.firstRow()));
     }
 
     long getMemoryBytes() {

@@ -1,13 +1,17 @@
 package org.gngtree.core.shard;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
@@ -17,27 +21,36 @@ final class IndexSubtreeWriter {
 
     private final Subtree subtree;
     private final long[] ids;
+    private final CodeBasis basis;
+    private final RowBlock segmentRows;
+    private final RowBlock leafRows;
+    private Region region;
     private long rowChecksum;
 
-    IndexSubtreeWriter(Subtree subtree) {
+    /** @param segmentRows a reusable buffer */
+    IndexSubtreeWriter(Subtree subtree, CodeBasis basis, RowBlock segmentRows) {
         this.subtree = subtree;
+        this.basis = basis;
+        this.segmentRows = segmentRows;
+        leafRows = new RowBlock(segmentRows.getDimension(), 0);
+        region = createRegion(subtree);
         ids = new long[subtree.root().rowCount()];
         Arrays.setAll(ids, row -> subtree.rows().getIds()[subtree.rowOrder()[row]]);
     }
 
-    /** Writes frames with the {@link IndexNode}s, the {@link IdColumn}, and the float32 centre and float64 radius of the ball. */
+    /**
+     * Writes a frame with the {@link IndexNode}s, one with the {@link IdColumn}, two for each segment, and one with the
+     * float32 centre and the float64 radius of a ball that contains the rows.
+     */
     SubtreeSummary writeFrames(SectionWriter writer) throws IOException {
         IndexNode root = convertNode(subtree.root());
         writer.writeFrame(root.toBytes());
         writer.writeFrame(IdColumn.encodeIds(root, ids).getBytes());
-        RowBlock rows = new RowBlock(subtree.rows().getDimension(), 0);
-        Region region = createRegion();
-        List<TreeNode> leaves = subtree.root().getLeaves();
-        for (TreeNode leaf : leaves) {
-            region = region.extendBall(subtree.copyRows(leaf, rows));
-            rowChecksum += RowChecksum.sumRows(rows);
+        for (SegmentSpan segment : SegmentSpan.divideNode(root).streamSegments().toList()) {
+            writeSegment(segment, writer);
         }
         writer.writeFrame(encodeBall(region));
+        List<TreeNode> leaves = subtree.root().getLeaves();
         int maxLeafSize = leaves.stream().mapToInt(TreeNode::rowCount).max().orElseThrow();
         return new SubtreeSummary(subtree.root().hash(), root.rowCount(), leaves.size(), maxLeafSize, region);
     }
@@ -45,6 +58,34 @@ final class IndexSubtreeWriter {
     /** Returns the {@link RowChecksum} of the rows that {@link #writeFrames} wrote. */
     long getRowChecksum() {
         return rowChecksum;
+    }
+
+    /**
+     * Writes a frame that has for each leaf uint8 0, or 1 and its {@link ExactRows}, and a frame with the {@link
+     * CodeSegment} of the former leaves, which is empty if there are none.
+     */
+    private void writeSegment(SegmentSpan segment, SectionWriter writer) throws IOException {
+        ByteArrayOutputStream leafBytes = new ByteArrayOutputStream();
+        segmentRows.clear();
+        for (IndexNode leaf : segment.listLeaves()) {
+            leafRows.clear();
+            Kernels.gatherRows(subtree.rows(), subtree.rowOrder(), leaf.firstRow(), leaf.getEndRow(), leafRows);
+            region = region.extendBall(leafRows);
+            rowChecksum += RowChecksum.sumRows(leafRows);
+            byte[] exactBytes = ExactRowEncoder.encodeRows(leafRows);
+            if (exactBytes == null) {
+                leafBytes.write(IndexSegment.CODED_LEAF);
+                segmentRows.addRows(leafRows);
+            } else {
+                leafBytes.write(IndexSegment.EXACT_LEAF);
+                leafBytes.writeBytes(exactBytes);
+            }
+        }
+        writer.writeFrame(leafBytes.toByteArray());
+        writer.writeFrame(
+                segmentRows.getRowCount() == 0
+                        ? new byte[0]
+                        : CodeSegment.encodeRows(basis, segmentRows).toBytes());
     }
 
     private static byte[] encodeBall(Region region) {
@@ -72,7 +113,7 @@ final class IndexSubtreeWriter {
      * Returns the subtree's region with a ball that does not cover all rows yet. Its centre is the mean of a leaf, the mean
      * of a sample in a split by id, or else the weighted mean of the splitter's centres. Stored manifests depend on this choice.
      */
-    private Region createRegion() {
+    private static Region createRegion(Subtree subtree) {
         TreeNode root = subtree.root();
         Splitter splitter = root.splitter();
         if (splitter == null || splitter.isSplitById()) {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.kernel.Hashes;
@@ -14,6 +16,7 @@ import org.gngtree.core.tree.Subtree;
 public final class IndexWriter {
     private static final String FORMAT_NAME = "index";
     private static final int VERSION_INITIAL = 1;
+    private static final int BASIS_SAMPLE_ROW_COUNT = 2048;
 
     private IndexWriter() {}
 
@@ -21,7 +24,7 @@ public final class IndexWriter {
      * Writes the index of at least one subtree. Does not flush or close {@code output}.
      *
      * <p>The first frame has int32 dimension, int32 subtree count and an int64 hash of the subtrees, which salts the later
-     * checksums, so that parts of two valid files do not form a third. The frames of each subtree and a frame with the
+     * checksums, so that parts of two valid files do not form a third. A frame with the {@link CodeBasis}, the frames of each subtree and a frame with the
      * returned summary follow.
      */
     public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
@@ -36,16 +39,32 @@ public final class IndexWriter {
                 .putLong(contentKey)
                 .array());
         writer.extendSalt(contentKey);
+        CodeBasis basis = CodeBasis.trainBasis(sampleRows(subtrees));
+        writer.writeFrame(basis.toBytes());
+        RowBlock segmentRows = new RowBlock(subtrees.getFirst().rows().getDimension(), 0);
         List<SubtreeSummary> summaries = new ArrayList<>();
         long rowChecksum = 0;
         for (Subtree subtree : subtrees) {
-            IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(subtree);
+            IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(subtree, basis, segmentRows);
             summaries.add(subtreeWriter.writeFrames(writer));
             rowChecksum += subtreeWriter.getRowChecksum();
         }
         ShardSummary summary = ShardSummary.create(summaries, rowChecksum);
         writer.writeFrame(summary.toBytes());
         return summary;
+    }
+
+    /** Samples each subtree in proportion to its rows. */
+    private static RowBlock sampleRows(List<Subtree> subtrees) {
+        int rowCount =
+                subtrees.stream().mapToInt(subtree -> subtree.root().rowCount()).sum();
+        int stride = Math.ceilDiv(rowCount, BASIS_SAMPLE_ROW_COUNT);
+        RowBlock sample = new RowBlock(subtrees.getFirst().rows().getDimension(), 0);
+        for (Subtree subtree : subtrees) {
+            sample.addRows(subtree.sampleRows(
+                    subtree.root(), Math.ceilDiv(subtree.root().rowCount(), stride)));
+        }
+        return sample;
     }
 
     static FileHeader createHeader(String instanceId) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
@@ -17,19 +18,22 @@ import org.gngtree.core.io.SectionReader;
  */
 public final class ShardIndex {
     private final int dimension;
+    private final CodeBasis basis;
     private final List<IndexSubtree> subtrees;
     private final int[] subtreeStarts;
     private final ShardSummary summary;
     private final long memoryBytes;
 
-    private ShardIndex(int dimension, List<IndexSubtree> subtrees, ShardSummary summary) {
+    private ShardIndex(int dimension, CodeBasis basis, List<IndexSubtree> subtrees, ShardSummary summary) {
         this.dimension = dimension;
         this.subtrees = List.copyOf(subtrees);
+        this.basis = basis;
         this.summary = summary;
         subtreeStarts = subtrees.stream()
                 .mapToInt(subtree -> subtree.getRoot().firstRow())
                 .toArray();
-        memoryBytes = subtrees.stream().mapToLong(IndexSubtree::getMemoryBytes).sum();
+        memoryBytes = basis.getMemoryBytes()
+                + subtrees.stream().mapToLong(IndexSubtree::getMemoryBytes).sum();
     }
 
     /**
@@ -43,15 +47,16 @@ public final class ShardIndex {
         int dimension = shape.getInt();
         int subtreeCount = shape.getInt();
         reader.extendSalt(shape.getLong());
+        CodeBasis basis = CodeBasis.fromBytes(reader.readFrame());
         List<IndexSubtree> subtrees = new ArrayList<>();
         for (int row = 0;
                 subtrees.size() < subtreeCount;
                 row = subtrees.getLast().getRoot().getEndRow()) {
-            subtrees.add(new IndexSubtree(reader, dimension, row));
+            subtrees.add(new IndexSubtree(reader, basis, dimension, row));
         }
         ShardSummary summary = ShardSummary.fromBytes(reader.readFrame());
         reader.checkEndOfFile();
-        return new ShardIndex(dimension, subtrees, summary);
+        return new ShardIndex(dimension, basis, subtrees, summary);
     }
 
     /** Estimates {@link #getMemoryBytes} before the file is opened. */
@@ -61,6 +66,10 @@ public final class ShardIndex {
 
     public int getDimension() {
         return dimension;
+    }
+
+    public CodeBasis getBasis() {
+        return basis;
     }
 
     public int getRowCount() {

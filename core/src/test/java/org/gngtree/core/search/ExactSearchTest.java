@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.RowChecksum;
-import org.gngtree.core.shard.Shard;
 import org.gngtree.core.shard.TestIndex;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +24,7 @@ class ExactSearchTest {
     private static final int[] DIMENSIONS = {1, 2, 3, 7, 16, 33, 64, 65, 131};
     private static final int[] LEAF_SIZES = {2, 16, 70, 200, 1024};
     private static final int QUERY_COUNT = 40;
+    private static final int MAX_SCANNED_ROW_COUNT = 400_000;
 
     /** Set the system property {@code gngtree.test.seed} to explore other cases. */
     private final SplittableRandom random = new SplittableRandom(Long.getLong("gngtree.test.seed", 1));
@@ -50,41 +51,56 @@ class ExactSearchTest {
         }
     }
 
+    /** A subtree of several segments has its own planes, a leaf can span two segments, and tasks pause for measurements. */
+    @ParameterizedTest
+    @EnumSource
+    void answersEqualTheScanInLargeSubtrees(InputKind kind) throws IOException {
+        int rowCount = 40_000;
+        int dimension = 1 + kind.ordinal() % 4;
+        RowBlock rows = RowBlock.wrap(dimension, 0, kind.generateValues(random, rowCount, dimension));
+        checkIndex(random, kind, rows, kind.ordinal() % 5 == 4 ? TreeParameters.MAX_LEAF_SIZE : 1024, rowCount);
+    }
+
     /** Builds an index with random parameters, checks random queries on it, and returns it. */
     static TestIndex checkAnswers(SplittableRandom random, InputKind kind, int rowCount, int dimension)
             throws IOException {
         long firstId = random.nextBoolean() ? 0 : 1L << 40;
         RowBlock rows = RowBlock.wrap(dimension, firstId, kind.generateValues(random, rowCount, dimension));
         int leafSize = LEAF_SIZES[random.nextInt(LEAF_SIZES.length)];
-        int subtreeRowLimit = 1 + rowCount / random.nextInt(1, 12);
-        String description = "%s, %d rows, dimension %d, leaf size %d".formatted(kind, rowCount, dimension, leafSize);
+        return checkIndex(random, kind, rows, leafSize, 1 + rowCount / random.nextInt(1, 12));
+    }
+
+    private static TestIndex checkIndex(
+            SplittableRandom random, InputKind kind, RowBlock rows, int leafSize, int subtreeRowLimit)
+            throws IOException {
+        String description = "%s, %d rows, dimension %d, leaf size %d"
+                .formatted(kind, rows.getRowCount(), rows.getDimension(), leafSize);
         TestIndex index = TestIndex.build(rows, leafSize, subtreeRowLimit);
         assertThat(index.verifyShards()).as(description).isEmpty();
         assertThat(index.manifest().getRowChecksum()).as(description).isEqualTo(RowChecksum.sumRows(rows));
-        List<Shard> residentShards = index.openShards(true);
-        List<Shard> nonResidentShards = index.openShards(false);
+        TestSearch search = new TestSearch(rows, index.subtrees());
         ShardRouter router = new ShardRouter(index.manifest());
         BitSet allShards = new BitSet();
-        allShards.set(0, residentShards.size());
+        allShards.set(0, search.shards.size());
         QueryGenerator generator = new QueryGenerator(random, kind, rows);
-        List<SearchTask> batch = new ArrayList<>();
+        List<IndexTask> batch = new ArrayList<>();
         List<Hits> expectedHits = new ArrayList<>();
-        for (int trial = 0; trial < QUERY_COUNT; trial++) {
+        for (int trial = 0; trial < QUERY_COUNT && trial * rows.getRowCount() < MAX_SCANNED_ROW_COUNT; trial++) {
             Query query = generator.generateQuery();
             Query decoded = Query.fromBytes(query.toBytes());
-            batch.add(SearchTask.create(residentShards, decoded, Double.POSITIVE_INFINITY)
+            batch.add(IndexTask.create(search.shards, decoded, Double.POSITIVE_INFINITY)
                     .withRouter(router, allShards));
             expectedHits.add(IndependentScan.scanRows(rows, query));
             FullScan scan = new FullScan(decoded);
             scan.addRows(rows);
             assertThat(List.of(
                             scan.getHits(),
-                            TestIndex.searchShards(residentShards, decoded),
-                            searchRouted(router, nonResidentShards, decoded)))
+                            search.runTask(search.createTask(decoded)),
+                            searchRouted(router, search, decoded)))
                     .as("%s, query %d: %s", description, trial, query)
                     .containsOnly(expectedHits.getLast());
         }
-        assertThat(ShardSearcher.runTasks(batch))
+        assertThat(BatchSearch.run(batch, search))
                 .as(description)
                 .extracting(SearchResult::hits)
                 .isEqualTo(expectedHits);
@@ -92,10 +108,10 @@ class ExactSearchTest {
     }
 
     /** Searches shard by shard with the tightest bound so far, which exposes ties between shards. */
-    private static Hits searchRouted(ShardRouter router, List<Shard> shards, Query query) throws IOException {
+    private static Hits searchRouted(ShardRouter router, TestSearch search, Query query) throws IOException {
         Hits hits = Hits.merge(query, List.of());
         BitSet seedShards = router.selectSeedShards(query);
-        int[] order = IntStream.concat(seedShards.stream(), IntStream.range(0, shards.size()))
+        int[] order = IntStream.concat(seedShards.stream(), IntStream.range(0, search.shards.size()))
                 .distinct()
                 .toArray();
         for (int shard : order) {
@@ -103,7 +119,7 @@ class ExactSearchTest {
             if (router.selectShards(query, bound).get(shard)) {
                 BitSet selection = new BitSet();
                 selection.set(shard);
-                Hits part = ShardSearcher.runTask(SearchTask.create(List.of(shards.get(shard)), query, bound)
+                Hits part = search.runTask(IndexTask.create(List.of(search.shards.get(shard)), query, bound)
                         .withRouter(router, selection));
                 hits = Hits.merge(query, List.of(hits, Hits.fromBytes(part.toBytes())));
             }

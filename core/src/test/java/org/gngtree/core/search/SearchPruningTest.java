@@ -2,20 +2,15 @@ package org.gngtree.core.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
-import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.Shard;
-import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
@@ -23,13 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Exact answers would survive a filter that keeps everything, so these tests count the bytes that a search reads. */
+/** Exact answers would survive a filter that keeps everything, so these tests count the rows that a search measures or decodes. */
 class SearchPruningTest {
     private static final int ROW_COUNT = 60_000;
     private static final int DIMENSION = 32;
-    private static final long ROW_BYTES = (long) ROW_COUNT * DIMENSION * Float.BYTES;
-
-    private long readByteCount;
 
     @ParameterizedTest
     @EnumSource(names = {"CLUSTERS", "IDENTICAL", "MOSTLY_IDENTICAL", "DENORMAL", "HUGE"})
@@ -37,8 +29,8 @@ class SearchPruningTest {
         RowBlock rows = TestIndex.generateRows(kind, ROW_COUNT, DIMENSION);
         float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
         vector[0] *= 1.001f;
-        assertThat(countReadBytes(rows, new Query.Knn(vector, kind.name().endsWith("IDENTICAL") ? 100 : 1)))
-                .isLessThan(ROW_BYTES / 10);
+        assertThat(countReadRows(rows, new Query.Knn(vector, kind.name().endsWith("IDENTICAL") ? 100 : 1)))
+                .isLessThan(ROW_COUNT / 10);
     }
 
     /** Every leaf also holds other rows, so no box or ball excludes it. */
@@ -51,19 +43,18 @@ class SearchPruningTest {
                 .mapToObj(leaf -> TreeNode.createLeaf(leaf, rows, leaf * leafSize, leafSize))
                 .toList();
         TreeNode root = TreeNode.createInnerNode(0, Splitter.ofIdRanges(0, ROW_COUNT - 1, leafCount), leaves);
-        ByteArrayOutputStream file = new ByteArrayOutputStream();
-        ShardWriter.write(file, TestIndex.INSTANCE_ID, List.of(new Subtree(root, rows)));
+        TestSearch search = new TestSearch(rows, List.of(List.of(new Subtree(root, rows))));
         float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
         vector[0] *= 1.001f;
-        assertThat(countReadBytes(file.toByteArray(), rows, new Query.Knn(vector, 100)))
-                .isLessThan(ROW_BYTES / 5);
+        assertThat(search.checkQuery(new Query.Knn(vector, 100)).getReadRowCount())
+                .isLessThan(ROW_COUNT / 5);
     }
 
     @Test
     void pageOfALargeRangeReadsASmallFractionOfTheRows() throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.IDENTICAL, ROW_COUNT, DIMENSION);
-        assertThat(countReadBytes(rows, Query.Radius.fromRadius(new float[DIMENSION], 100, 30_000, 100)))
-                .isLessThan(ROW_BYTES / 10);
+        assertThat(countReadRows(rows, Query.Radius.fromRadius(new float[DIMENSION], 100, 30_000, 100)))
+                .isLessThan(ROW_COUNT / 10);
     }
 
     @Test
@@ -73,28 +64,25 @@ class SearchPruningTest {
         ShardRouter router = new ShardRouter(index.manifest());
         float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
         Query nearest = new Query.Knn(vector, 1);
-        Shard first =
-                index.openShards(true).get(router.selectSeedShards(nearest).nextSetBit(0));
-        assertThat(TestIndex.searchShards(List.of(first), nearest).ids()).containsExactly(0);
+        TestSearch search = new TestSearch(rows, index.subtrees());
+        ShardIndex first = search.shards.get(router.selectSeedShards(nearest).nextSetBit(0));
+        assertThat(search.runTask(IndexTask.create(List.of(first), nearest, Double.POSITIVE_INFINITY))
+                        .ids())
+                .containsExactly(0);
         assertThat(router.selectShards(Query.Radius.fromRadius(vector, 0.5, -1, 10), 0).stream())
-                .hasSizeBetween(1, index.files().size() / 2);
+                .hasSizeBetween(1, search.shards.size() / 2);
         assertThat(router.selectShards(new Query.Box(vector, vector, -1, 10), 0).stream())
-                .hasSizeBetween(1, index.files().size() / 2);
+                .hasSizeBetween(1, search.shards.size() / 2);
     }
 
     @Test
-    void projectedCodesExcludeMostLeavesOfLowRankRows() throws IOException {
+    void filtersExcludeMostLeavesOfLowRankRows() throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.LOW_RANK, ROW_COUNT, DIMENSION);
-        List<Shard> shards = TestIndex.build(rows, 256, ROW_COUNT).openShards(true);
+        TestSearch search = TestSearch.buildIndex(rows, 256, ROW_COUNT);
         Query query = new Query.Knn(Arrays.copyOf(rows.getValues(), DIMENSION), 10);
 
-        SearchCounts counts = ShardSearcher.runTasks(
-                        List.of(SearchTask.create(shards, query, Double.POSITIVE_INFINITY)))
-                .getFirst()
-                .counts();
+        SearchCounts counts = search.checkQuery(query);
 
-        assertThat(shards.getFirst().getSubtrees().getFirst().getProjectedCodes())
-                .isNotNull();
         assertThat(counts.getFilteredRowCount()).isBetween(10L, ROW_COUNT / 4L);
         assertThat(counts.getComparedRowCount()).isBetween(10L, ROW_COUNT / 50L);
     }
@@ -118,58 +106,34 @@ class SearchPruningTest {
                 .isBetween(queryCount, queryCount * manifest.getPlan().getShardCount() / 5);
     }
 
-    /** The query is the centre of a cell, whose only row is farther away than a row in the next cell. */
+    /** The row in the query's cell is farther away than a row in the next cell. */
     @Test
-    void knnIsRepeatedIfThePredictedLimitWasTooLow() throws IOException {
+    void knnFindsANearerRowInAnotherCell() throws IOException {
         RowBlock rows = RowBlock.wrap(2, 0, new float[] {0, 0, 16, 16, 8.01f, 8.01f, 9.1f, 8.5f});
         Query query = new Query.Knn(new float[] {8.5f, 8.5f}, 1);
 
-        assertThat(TestIndex.searchShards(TestIndex.build(rows, 4, 4).openShards(true), query)
-                        .ids())
-                .containsExactly(3);
+        TestSearch search = TestSearch.buildIndex(rows, 4, 4);
+        assertThat(search.runTask(search.createTask(query)).ids()).containsExactly(3);
     }
 
     @Test
     void cancelledTaskStopsAndDoesNotAffectItsBatch() throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.LOW_RANK, 10_000, DIMENSION);
-        List<Shard> shards = TestIndex.build(rows, 100, 2000).openShards(true);
+        TestSearch search = TestSearch.buildIndex(rows, 100, 2000);
         Query query = Query.Radius.fromRadius(new float[DIMENSION], 1000, -1, Query.MAX_HIT_COUNT);
 
-        List<SearchResult> results = ShardSearcher.runTasks(List.of(
-                new SearchTask(shards, query, 0, counts -> counts.getComparedRowCount() > 500),
-                SearchTask.create(shards, query, 0)));
+        List<SearchResult> results = BatchSearch.run(
+                List.of(
+                        new IndexTask(search.shards, query, 0, counts -> counts.getComparedRowCount() > 500),
+                        search.createTask(query)),
+                search);
 
         assertThat(results.getFirst().hits()).isNull();
         assertThat(results.getFirst().counts().getComparedRowCount()).isBetween(501L, 600L);
         assertThat(results.getLast().hits()).isEqualTo(IndependentScan.scanRows(rows, query));
     }
 
-    private long countReadBytes(RowBlock rows, Query query) throws IOException {
-        return countReadBytes(TestIndex.build(rows, 1024, ROW_COUNT).files().getFirst(), rows, query);
-    }
-
-    private long countReadBytes(byte[] file, RowBlock rows, Query query) throws IOException {
-        Shard shard = Shard.open(createCountingSource(new ArrayByteSource(file)), TestIndex.INSTANCE_ID, true);
-        readByteCount = 0;
-        assertThat(TestIndex.searchShards(List.of(shard), query)).isEqualTo(IndependentScan.scanRows(rows, query));
-        return readByteCount;
-    }
-
-    private ByteSource createCountingSource(ByteSource source) {
-        return new ByteSource() {
-            @Override
-            public long getSize() throws IOException {
-                return source.getSize();
-            }
-
-            @Override
-            public void readFully(long position, ByteBuffer destination) throws IOException {
-                readByteCount += destination.remaining();
-                source.readFully(position, destination);
-            }
-
-            @Override
-            public void close() {}
-        };
+    private static long countReadRows(RowBlock rows, Query query) throws IOException {
+        return TestSearch.buildIndex(rows, 1024, ROW_COUNT).checkQuery(query).getReadRowCount();
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.TestIndex;
+import org.gngtree.core.tree.Subtree;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,16 +68,17 @@ class VectorWidthTest {
 
     /** Runs in the forked JVM, after a warm-up so that compiled kernels are tested. Prints the digest of all files last. */
     public static void main(String[] arguments) throws Exception {
-        ShardSearcher.warmUp();
+        BatchSearch.warmUp();
         SplittableRandom random = new SplittableRandom(1);
         MessageDigest digest = MessageDigest.getInstance("SHA-256");
         for (InputKind kind : InputKind.values()) {
             FilterSoundnessTest.checkFilters(random, kind, 100);
-            FilterSoundnessTest.checkProjectedFilters(random, kind, 6);
             RouterSoundnessTest.checkPlanes(random, kind, 200);
             for (int dimension : new int[] {3, 21, 64}) {
                 TestIndex index = ExactSearchTest.checkAnswers(random, kind, 700, dimension);
-                index.files().forEach(digest::update);
+                for (List<Subtree> subtrees : index.subtrees()) {
+                    digest.update(TestSearch.writeFile(subtrees));
+                }
                 digest.update(index.manifest().toBytes());
             }
         }

@@ -1,0 +1,124 @@
+package org.gngtree.core.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.core.codes.CodeProbe;
+import org.gngtree.core.shard.ShardIndex;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one task of a {@link BatchSearch}. Not thread-safe. */
+final class TaskSearch {
+    private final IndexTask task;
+    private final QueryShape shape;
+    private final CandidateSet candidates;
+    private final VisitPlanner planner;
+    private final @Nullable CodeProbe[] probes;
+    private final SearchCounts counts = new SearchCounts();
+    private boolean isCancelled;
+
+    TaskSearch(IndexTask task, int maxCandidateCount) {
+        for (ShardIndex shard : task.shards()) {
+            task.query().checkDimension(shard.getDimension());
+        }
+        this.task = task;
+        shape = QueryShape.of(task.query());
+        candidates = new CandidateSet(task, maxCandidateCount);
+        planner = new VisitPlanner(task);
+        probes = new CodeProbe[task.shards().size()];
+    }
+
+    QueryShape getShape() {
+        return shape;
+    }
+
+    CandidateSet getCandidates() {
+        return candidates;
+    }
+
+    SearchCounts getCounts() {
+        return counts;
+    }
+
+    CodeProbe getProbe(int shard) {
+        CodeProbe probe = probes[shard];
+        if (probe == null) {
+            probe = shape.createProbe(task.shards().get(shard).getBasis());
+            probes[shard] = probe;
+        }
+        return probe;
+    }
+
+    /** Returns the visits of the next pass, or none if this task has finished scanning or waits for measurements. */
+    List<SubtreeVisit> planPass() {
+        return (isCancelled || candidates.isFull()) ? List.of() : planner.planPass(candidates.getLimit());
+    }
+
+    /** Returns whether the scan continues after {@link #takeRequests}, even if that returns none. */
+    boolean isPaused() {
+        return !isCancelled && candidates.isFull();
+    }
+
+    void deferVisit(SubtreeVisit visit) {
+        planner.deferVisit(visit);
+    }
+
+    /** Adds a row whose distance is known without a measurement. */
+    void addExactRow(long id, double distance) {
+        if (candidates.canAccept(id, id, distance) && !isCancelled) {
+            candidates.addExactRow(id, distance);
+            counts.countComparison();
+            updateCancellation();
+        }
+    }
+
+    /** Returns this task's requests of the next round. Rows are counted first, so a task that is too large reads none. */
+    List<RowRequest> takeRequests() {
+        List<CandidateSet.Candidate> taken = isCancelled ? List.of() : candidates.takeCandidates();
+        List<RowRequest> requests = new ArrayList<>();
+        for (int start = 0, end = 1; end <= taken.size(); end++) {
+            counts.countComparison();
+            if (updateCancellation()) {
+                return List.of();
+            }
+            if (end == taken.size()
+                    || taken.get(end).shard() != taken.get(start).shard()) {
+                requests.add(createRequest(taken.subList(start, end)));
+                start = end;
+            }
+        }
+        return requests;
+    }
+
+    private RowRequest createRequest(List<CandidateSet.Candidate> shardCandidates) {
+        int[] rowIndexes = new int[shardCandidates.size()];
+        long[] ids = new long[rowIndexes.length];
+        for (int index = 0; index < ids.length; index++) {
+            rowIndexes[index] = shardCandidates.get(index).row();
+            ids[index] = shardCandidates.get(index).id();
+        }
+        return new RowRequest(
+                task.query(), task.shards().get(shardCandidates.getFirst().shard()), rowIndexes, ids);
+    }
+
+    void acceptMeasurements(long[] ids, double[] distances) {
+        if (distances.length != ids.length) {
+            throw new IllegalArgumentException("got %d distances, expected %d".formatted(distances.length, ids.length));
+        }
+        for (int index = 0; index < ids.length; index++) {
+            candidates.addMeasurement(ids[index], distances[index]);
+        }
+        counts.countRead(ids.length);
+        updateCancellation();
+    }
+
+    /** Returns whether the task is cancelled. */
+    boolean updateCancellation() {
+        counts.setHitCount(candidates.getHitCount());
+        isCancelled = isCancelled || task.shouldCancel().test(counts);
+        return isCancelled;
+    }
+
+    SearchResult getResult() {
+        return new SearchResult(isCancelled ? null : candidates.toHits(), counts);
+    }
+}

@@ -1,0 +1,147 @@
+package org.gngtree.core.search;
+
+import org.gngtree.core.codes.CandidateSink;
+import org.gngtree.core.codes.CodeProbe;
+import org.gngtree.core.filter.BoxBounds;
+import org.gngtree.core.filter.Halfspace;
+import org.gngtree.core.filter.SplitPlanes;
+import org.gngtree.core.shard.ExactRows;
+import org.gngtree.core.shard.IndexNode;
+import org.gngtree.core.shard.IndexSegment;
+import org.gngtree.core.shard.IndexSubtree;
+import org.gngtree.core.shard.SegmentSpan;
+import org.gngtree.core.tree.Hyperbox;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one task's pruning tests to the nodes and rows of one {@link SubtreeVisit}. Not thread-safe. */
+final class VisitScanner {
+    private final TaskSearch search;
+    private final QueryShape shape;
+    private final CandidateSet candidates;
+    private final SubtreeVisit visit;
+    private final IndexSubtree subtree;
+    private final double lowerBound;
+    private boolean isDeferred;
+
+    VisitScanner(TaskSearch search, SubtreeVisit visit) {
+        this.search = search;
+        this.visit = visit;
+        shape = search.getShape();
+        candidates = search.getCandidates();
+        subtree = visit.subtree();
+        lowerBound = Math.max(
+                visit.lowerBound(), shape.measureRegion(subtree.getRegion()).lowerBound());
+    }
+
+    /**
+     * Returns whether the visit continues with {@code span}. Spans must come in row order: a task with too many candidates
+     * defers the rows from {@code span} on to a later round.
+     */
+    boolean enterSpan(SegmentSpan span) {
+        if (isDeferred || !visit.overlapsRows(span.firstRow(), span.endRow()) || search.updateCancellation()) {
+            return false;
+        }
+        if (candidates.isFull()) {
+            search.deferVisit(visit.withRows(Math.max(visit.firstRow(), span.firstRow()), visit.endRow()));
+            isDeferred = true;
+        }
+        return !isDeferred;
+    }
+
+    SplitPlanes.ChildBounds measureChildren(SplitPlanes planes) {
+        return planes.new ChildBounds(shape.getCentre(), Halfspace.createUnbounded(shape.getCentre().length));
+    }
+
+    /** Tests {@code node} by the plane to its nearest sibling, its hyperbox and its id range. */
+    boolean acceptsNode(IndexNode node, SplitPlanes.@Nullable ChildBounds siblings) {
+        double limit = candidates.getLimit();
+        return visit.overlapsRows(node.firstRow(), node.getEndRow())
+                && lowerBound <= limit
+                && (siblings == null || siblings.computeLowerBound(node.childIndex()) <= shape.getSquaredExtent(limit))
+                && candidates.canAccept(node.minId(), node.maxId(), shape.measureBox(node.box(), limit));
+    }
+
+    SubtreeVisit getVisit() {
+        return visit;
+    }
+
+    CodeProbe getProbe() {
+        return search.getProbe(visit.shard());
+    }
+
+    void scanExactLeaves(IndexSegment segment) {
+        for (IndexSegment.ExactLeaf leaf : segment.getExactLeaves()) {
+            if (acceptsNode(leaf.node(), null) && !search.updateCancellation()) {
+                scanExactRows(leaf.node(), leaf.rows());
+            }
+        }
+    }
+
+    private void scanExactRows(IndexNode leaf, ExactRows rows) {
+        ExactRows.RowConsumer consumer = (offset, distance) -> {
+            if (distance <= candidates.getLimit()) {
+                search.addExactRow(subtree.getId(leaf.firstRow() + offset), distance);
+            }
+        };
+        search.getCounts().countFilteredRows(leaf.rowCount());
+        if (candidates.canAccept(
+                leaf.minId(), leaf.maxId(), shape.measureBox(rows.getInlierBox(), candidates.getLimit()))) {
+            search.getCounts().countDecodedRows(rows.measureInliers(shape, consumer));
+        }
+        search.getCounts().countDecodedRows(rows.measureOutliers(shape, consumer));
+    }
+
+    /** Returns the receiver of a scan of the codes of the rows from {@code firstRow} to {@code endRow}, exclusive. */
+    CandidateSink createSink(IndexSegment segment, int firstRow, int endRow) {
+        int start = Math.max(firstRow, visit.firstRow());
+        int end = Math.min(endRow, visit.endRow());
+        IndexNode scanned = visit.scannedNode();
+        int scannedCount = scanned == null
+                ? 0
+                : segment.countCodes(Math.max(start, scanned.firstRow()), Math.min(end, scanned.getEndRow()));
+        search.getCounts().countFilteredRows(segment.countCodes(start, end) - scannedCount);
+        return new SegmentSink(segment);
+    }
+
+    private final class SegmentSink implements CandidateSink {
+        private final IndexSegment segment;
+        private @Nullable IndexNode lastLeaf;
+        private boolean isLeafInside;
+        private boolean isLeafOutside;
+
+        SegmentSink(IndexSegment segment) {
+            this.segment = segment;
+        }
+
+        @Override
+        public double getLimit() {
+            return candidates.getLimit();
+        }
+
+        @Override
+        public void offerRow(int codeIndex, double rowLowerBound, double rowUpperBound) {
+            int row = segment.findRow(codeIndex);
+            long id = subtree.getId(row);
+            if (!visit.overlapsRows(row, row + 1) || !candidates.canAccept(id, id, rowLowerBound)) {
+                return;
+            }
+            if (shape instanceof QueryShape.Box box) {
+                classifyLeaf(segment.findLeaf(codeIndex), box.box());
+            }
+            if (rowUpperBound == 0 || isLeafInside) {
+                search.addExactRow(id, 0);
+            } else if (!isLeafOutside) {
+                candidates.addCandidate(
+                        new CandidateSet.Candidate(visit.shard(), row, id, rowLowerBound, rowUpperBound));
+            }
+        }
+
+        private void classifyLeaf(IndexNode leaf, Hyperbox queryBox) {
+            if (lastLeaf == null || leaf.firstRow() != lastLeaf.firstRow()) {
+                lastLeaf = leaf;
+                isLeafInside = BoxBounds.containsBox(queryBox, leaf.box());
+                isLeafOutside = !BoxBounds.intersectsBox(queryBox, leaf.box());
+            }
+        }
+    }
+}

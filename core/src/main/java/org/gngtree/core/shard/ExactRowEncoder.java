@@ -1,0 +1,88 @@
+package org.gngtree.core.shard;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.tree.Hyperbox;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the leaves that fit {@link ExactRows}. An ordinary leaf is rejected after a few dozen comparisons of single values. */
+final class ExactRowEncoder {
+    private static final int SAMPLE_ROW_COUNT = 7;
+
+    /** An inlier is at most this many float32 values from the reference row on every axis. */
+    private static final int MAX_STEP_COUNT = 127;
+
+    /** Equal rows are tried first: their box is a point, so a search decides ties by id without comparing them. */
+    private static final int[] STEP_LIMITS = {0, MAX_STEP_COUNT};
+
+    /** Exact rows take little more space than the codes that they replace. */
+    private static final int MAX_BITS_PER_VALUE = 7;
+
+    private ExactRowEncoder() {}
+
+    /** Returns the result of {@link ExactRows#toBytes} for the rows of a leaf, or null if it would be too large. */
+    static byte @Nullable [] encodeRows(RowBlock rows) {
+        for (int stepLimit : STEP_LIMITS) {
+            int referenceRow = findReferenceRow(rows, stepLimit);
+            ExactRows encoded = referenceRow < 0 ? null : encodeAroundRow(rows, referenceRow, stepLimit);
+            if (encoded != null) {
+                return encoded.toBytes();
+            }
+        }
+        return null;
+    }
+
+    /** Returns a row that is near at least half of the other rows of a sample, or -1. */
+    private static int findReferenceRow(RowBlock rows, int stepLimit) {
+        int sampleRowCount = Math.min(rows.getRowCount(), SAMPLE_ROW_COUNT);
+        int stride = rows.getRowCount() / sampleRowCount;
+        for (int index = 0; index < sampleRowCount / 2; index++) {
+            int nearCount = 0;
+            for (int other = index + 1; other < sampleRowCount; other++) {
+                nearCount += areRowsNear(rows, index * stride, other * stride, stepLimit) ? 1 : 0;
+            }
+            if (nearCount >= sampleRowCount / 2) {
+                return index * stride;
+            }
+        }
+        return -1;
+    }
+
+    private static @Nullable ExactRows encodeAroundRow(RowBlock rows, int referenceRow, int stepLimit) {
+        int dimension = rows.getDimension();
+        RowBlock inliers = new RowBlock(dimension, rows.getRowCount());
+        RowBlock outliers = new RowBlock(dimension, 0);
+        IntStream.Builder outlierOffsets = IntStream.builder();
+        for (int offset = 0; offset < rows.getRowCount(); offset++) {
+            if (areRowsNear(rows, referenceRow, offset, stepLimit)) {
+                inliers.addRow(rows, offset);
+            } else {
+                outliers.addRow(rows, offset);
+                outlierOffsets.add(offset);
+            }
+        }
+        Hyperbox box = Hyperbox.ofRows(inliers, 0, inliers.getRowCount());
+        int outlierValueCount = outliers.getRowCount() * dimension;
+        long bitCount = (long) OffsetRows.computeWordCount(box, inliers.getRowCount()) * Long.SIZE
+                + (long) outlierValueCount * Float.SIZE;
+        return bitCount > (long) MAX_BITS_PER_VALUE * rows.getRowCount() * dimension
+                ? null
+                : new ExactRows(
+                        OffsetRows.encodeRows(inliers, box),
+                        outlierOffsets.build().toArray(),
+                        Arrays.copyOf(outliers.getValues(), outlierValueCount));
+    }
+
+    private static boolean areRowsNear(RowBlock rows, int row, int otherRow, int stepLimit) {
+        int dimension = rows.getDimension();
+        float[] values = rows.getValues();
+        for (int axis = 0; axis < dimension; axis++) {
+            if (Math.abs(OffsetRows.countSteps(values[row * dimension + axis], values[otherRow * dimension + axis]))
+                    > stepLimit) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

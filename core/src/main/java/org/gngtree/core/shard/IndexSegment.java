@@ -1,0 +1,99 @@
+package org.gngtree.core.shard;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.io.SectionReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one segment: {@link ExactRows} for some leaves, and one {@link CodeSegment} for all others. A code index
+ * counts the rows of the latter. Immutable.
+ */
+public final class IndexSegment {
+    static final byte CODED_LEAF = 0;
+    static final byte EXACT_LEAF = 1;
+
+    private final List<ExactLeaf> exactLeaves = new ArrayList<>();
+    private final List<IndexNode> codedLeaves = new ArrayList<>();
+    private final @Nullable CodeSegment codes;
+
+    /** The row index after each coded leaf. */
+    private final int[] endRows;
+
+    /** The code index after each coded leaf. */
+    private final int[] endCodeIndexes;
+
+    private final long memoryBytes;
+
+    /** Reads the two frames of {@code span}. */
+    IndexSegment(SectionReader reader, CodeBasis basis, SegmentSpan span) throws IOException {
+        ByteBuffer leafBytes = Buffers.wrap(reader.readFrame());
+        for (IndexNode leaf : span.listLeaves()) {
+            if (leafBytes.get() == EXACT_LEAF) {
+                exactLeaves.add(new ExactLeaf(
+                        leaf, ExactRows.readFrom(leafBytes, leaf.box().lower().length, leaf.rowCount())));
+            } else {
+                codedLeaves.add(leaf);
+            }
+        }
+        byte[] codeBytes = reader.readFrame();
+        codes = codedLeaves.isEmpty() ? null : CodeSegment.fromBytes(basis, codeBytes);
+        endRows = codedLeaves.stream().mapToInt(IndexNode::getEndRow).toArray();
+        endCodeIndexes = codedLeaves.stream().mapToInt(IndexNode::rowCount).toArray();
+        for (int leaf = 1; leaf < endCodeIndexes.length; leaf++) {
+            endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
+        }
+        memoryBytes = leafBytes.capacity()
+                + (long) exactLeaves.size() * IndexSubtree.NODE_OVERHEAD_BYTES
+                + (codes == null ? 0 : codes.getMemoryBytes());
+    }
+
+    /** Returns the leaves that are stored exactly, in row order. The list must not be modified. */
+    public List<ExactLeaf> getExactLeaves() {
+        return exactLeaves;
+    }
+
+    /** Returns null if all leaves are stored exactly. */
+    public @Nullable CodeSegment getCodes() {
+        return codes;
+    }
+
+    /** Returns the number of coded rows from {@code firstRow} to {@code endRow}, exclusive. The segment must have codes. */
+    public int countCodes(int firstRow, int endRow) {
+        return Math.max(0, countCodesBefore(endRow) - countCodesBefore(firstRow));
+    }
+
+    private int countCodesBefore(int row) {
+        int leaf = Math.min(findFirstAbove(endRows, row), endRows.length - 1);
+        return endCodeIndexes[leaf]
+                - Math.clamp(
+                        endRows[leaf] - (long) row, 0, codedLeaves.get(leaf).rowCount());
+    }
+
+    /** Returns the row index of the shard that has the code {@code codeIndex}. */
+    public int findRow(int codeIndex) {
+        int leaf = findFirstAbove(endCodeIndexes, codeIndex);
+        return endRows[leaf] - (endCodeIndexes[leaf] - codeIndex);
+    }
+
+    public IndexNode findLeaf(int codeIndex) {
+        return codedLeaves.get(findFirstAbove(endCodeIndexes, codeIndex));
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    private static int findFirstAbove(int[] ascendingValues, int value) {
+        return Math.abs(Arrays.binarySearch(ascendingValues, value) + 1);
+    }
+
+    /** A leaf and its values. */
+    public record ExactLeaf(IndexNode node, ExactRows rows) {}
+}

@@ -1,0 +1,98 @@
+package org.gngtree.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.TestIndex;
+import org.gngtree.core.tree.Subtree;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An index file is read whole, so every damage must be detected when it is opened, and later damage has no effect. */
+class IndexFileTest {
+    private static final int ROW_COUNT = 150;
+    private static final int DIMENSION = 5;
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLUSTERS", "NEARLY_IDENTICAL"})
+    void everyFlippedByteAndTruncationIsDetected(InputKind kind) throws IOException {
+        byte[] file = writeFile(TestIndex.generateRows(kind, ROW_COUNT, DIMENSION));
+        for (int position = 0; position < file.length; position++) {
+            for (int mask : new int[] {1 << (position % Byte.SIZE), 0xff}) {
+                byte[] flipped = file.clone();
+                flipped[position] ^= (byte) mask;
+                assertCorrupt(flipped);
+            }
+            assertCorrupt(Arrays.copyOf(file, position));
+        }
+        assertCorrupt(Arrays.copyOf(file, file.length + 1));
+    }
+
+    /** Both files have the same instance id, size and layout, as two local indexes of similar inputs can. */
+    @Test
+    void mixtureOfTwoValidFilesIsDetected() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, ROW_COUNT, DIMENSION);
+        byte[] file = writeFile(rows);
+        IntStream.range(0, ROW_COUNT * DIMENSION).forEach(index -> rows.getValues()[index] *= 2);
+        byte[] other = writeFile(rows);
+        assertThat(other).hasSameSizeAs(file).isNotEqualTo(file);
+
+        byte[] mixture = file.clone();
+        for (int position = 0; position < file.length; position++) {
+            mixture[position] = other[position];
+            if (!Arrays.equals(mixture, file) && !Arrays.equals(mixture, other)) {
+                assertCorrupt(mixture);
+            }
+        }
+    }
+
+    @Test
+    void openIndexDoesNotDependOnItsFile() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, ROW_COUNT, DIMENSION);
+        byte[] file = writeFile(rows);
+        TestSearch search = new TestSearch(rows, List.of());
+        search.shards.add(TestSearch.openFile(file));
+        Arrays.fill(file, (byte) 0);
+
+        search.checkQuery(new Query.Knn(new float[DIMENSION], 3));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOW_RANK", "NEARLY_IDENTICAL"})
+    void rowWithA31BitIdTakesAtMost60Bytes(InputKind kind) throws IOException {
+        int rowCount = 50_000;
+        List<Subtree> subtrees = TestIndex.build(TestIndex.generateRows(kind, rowCount, 64), 1024, rowCount)
+                .subtrees()
+                .getFirst();
+        long[] ids = subtrees.getFirst().rows().getIds();
+        Arrays.setAll(ids, row -> ids[row] * (Integer.MAX_VALUE / rowCount));
+
+        byte[] file = TestSearch.writeFile(subtrees);
+
+        ShardIndex index = TestSearch.openFile(file);
+        assertThat(file.length).isLessThanOrEqualTo(60 * rowCount);
+        assertThat(index.getMemoryBytes()).isLessThanOrEqualTo(ShardIndex.estimateMemoryBytes(file.length));
+        assertThat(index.getIds(0, rowCount))
+                .isEqualTo(Arrays.stream(subtrees.getFirst().rowOrder())
+                        .mapToLong(row -> ids[row])
+                        .toArray());
+    }
+
+    private static byte[] writeFile(RowBlock rows) throws IOException {
+        return TestSearch.writeFile(
+                TestIndex.build(rows, 16, ROW_COUNT).subtrees().getFirst());
+    }
+
+    private static void assertCorrupt(byte[] file) {
+        assertThatThrownBy(() -> TestSearch.openFile(file)).isInstanceOf(CorruptDataException.class);
+    }
+}

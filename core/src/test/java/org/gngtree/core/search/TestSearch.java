@@ -1,0 +1,87 @@
+package org.gngtree.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.TestIndex;
+import org.gngtree.core.tree.Subtree;
+
+/** The open index files of rows with consecutive ids, and a row store that checks and counts its requests. */
+final class TestSearch implements RowStore {
+    final List<ShardIndex> shards = new ArrayList<>();
+    final List<Integer> roundRowCounts = new ArrayList<>();
+    private final RowBlock rows;
+
+    TestSearch(RowBlock rows, List<List<Subtree>> subtrees) throws IOException {
+        this.rows = rows;
+        for (List<Subtree> shardSubtrees : subtrees) {
+            shards.add(openFile(writeFile(shardSubtrees)));
+        }
+    }
+
+    static TestSearch buildIndex(RowBlock rows, int leafSize, int subtreeRowLimit) throws IOException {
+        return new TestSearch(
+                rows, TestIndex.build(rows, leafSize, subtreeRowLimit).subtrees());
+    }
+
+    static byte[] writeFile(List<Subtree> subtrees) throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        IndexWriter.write(file, TestIndex.INSTANCE_ID, subtrees);
+        return file.toByteArray();
+    }
+
+    static ShardIndex openFile(byte[] file) throws IOException {
+        return ShardIndex.open(new ArrayByteSource(file), TestIndex.INSTANCE_ID);
+    }
+
+    /** Returns a task on all shards, without a router or a bound. */
+    IndexTask createTask(Query query) {
+        return IndexTask.create(shards, query, Double.POSITIVE_INFINITY);
+    }
+
+    Hits runTask(IndexTask task) throws IOException {
+        return Objects.requireNonNull(
+                BatchSearch.run(List.of(task), this).getFirst().hits());
+    }
+
+    /** Checks the answer to {@code query}, and leaves only its rounds in {@link #roundRowCounts}. */
+    SearchCounts checkQuery(Query query) throws IOException {
+        roundRowCounts.clear();
+        SearchResult result = BatchSearch.run(List.of(createTask(query)), this).getFirst();
+        assertThat(result.hits()).isEqualTo(IndependentScan.scanRows(rows, query));
+        assertThat(result.counts().getFilteredRowCount())
+                .isBetween(result.counts().getComparedRowCount(), (long) rows.getRowCount());
+        return result.counts();
+    }
+
+    @Override
+    public List<double[]> measureRows(List<RowRequest> requests) {
+        roundRowCounts.add(
+                requests.stream().mapToInt(request -> request.ids().length).sum());
+        return requests.stream().map(this::measureRequest).toList();
+    }
+
+    private double[] measureRequest(RowRequest request) {
+        assertThat(request.rowIndexes())
+                .isNotEmpty()
+                .isEqualTo(
+                        Arrays.stream(request.rowIndexes()).sorted().distinct().toArray());
+        assertThat(request.ids())
+                .isEqualTo(Arrays.stream(request.rowIndexes())
+                        .mapToLong(request.shard()::getId)
+                        .toArray());
+        return Arrays.stream(request.ids())
+                .mapToDouble(id -> request.query()
+                        .measureRow(rows.getValues(), (int) (id - rows.getIds()[0]) * rows.getDimension()))
+                .toArray();
+    }
+}
