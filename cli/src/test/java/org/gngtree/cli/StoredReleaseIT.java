@@ -3,9 +3,17 @@ package org.gngtree.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.cli.loopback.FreePorts;
@@ -26,6 +34,9 @@ import tools.jackson.databind.JsonNode;
 class StoredReleaseIT {
     private static final List<String> BOTH_FILES = List.of("kept.csv", "removed.csv");
     private static final List<String> KEPT_FILE = List.of("kept.csv");
+    private static final List<String> LOCAL_DIRECTORIES = List.of("index");
+    private static final List<String> BLOB_DIRECTORIES =
+            List.of("cluster/nodes/worker-0/blobs", "cluster/nodes/worker-1/blobs");
 
     @TempDir
     Path directory;
@@ -42,9 +53,46 @@ class StoredReleaseIT {
     void localIndexAnswers(Path archive) throws Exception {
         unpackArchive(archive);
 
+        checkLocalIndex();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void localConversionSurvivesAKillAndAConcurrentProcess(Path archive) throws Exception {
+        unpackArchive(archive);
+        Launcher launcher = Launcher.create(directory);
+        String[] arguments = {
+            "local",
+            "query",
+            directory.resolve("index").toString(),
+            "--file",
+            getQueryFile().toString()
+        };
+        Process process = new ProcessBuilder(
+                        Stream.concat(Stream.of(launcher.script().toString()), Stream.of(arguments))
+                                .toList())
+                .start();
+        try {
+            waitUntil("a row file appears", () -> hasFile("rows-", LOCAL_DIRECTORIES));
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Callable<CommandResult> query = () -> launcher.runCommand((Object[]) arguments);
+            for (Future<CommandResult> result : executor.invokeAll(List.of(query, query))) {
+                assertThat(result.get().parseHits()).isEqualTo(scanFiles(BOTH_FILES));
+            }
+        }
+        checkLocalIndex();
+    }
+
+    private void checkLocalIndex() {
         assertThat(CommandResult.runInProcess("local", "query", directory.resolve("index"), "--file", getQueryFile())
                         .parseHits())
                 .isEqualTo(scanFiles(BOTH_FILES));
+        assertThat(hasFile("shard-", LOCAL_DIRECTORIES))
+                .as("a shard file remains")
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -55,6 +103,9 @@ class StoredReleaseIT {
         assignFreePorts(cluster);
         Launcher launcher = Launcher.create(directory);
         try {
+            if (hasFile("-shard-", BLOB_DIRECTORIES)) {
+                killNodesDuringConversion(launcher, cluster);
+            }
             JsonNode status = launcher.runCommand("cluster", "start", "--directory", cluster, "--json")
                     .parseJson();
             endpoints = String.join(
@@ -68,8 +119,41 @@ class StoredReleaseIT {
                     .containsExactlyInAnyOrder("in-snapshot", "in-snapshot-scheduled", "in-log", "in-log-scheduled");
             checkDataset("in-snapshot");
             checkDataset("in-log");
+            waitUntil("no shard file remains", () -> !hasFile("-shard-", BLOB_DIRECTORIES));
         } finally {
             launcher.runCommand("cluster", "stop", "--directory", cluster);
+        }
+    }
+
+    private void killNodesDuringConversion(Launcher launcher, Path cluster) throws Exception {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<CommandResult> start =
+                    executor.submit(() -> launcher.runCommand("cluster", "start", "--directory", cluster));
+            waitUntil("an index file appears", () -> hasFile("-index-", BLOB_DIRECTORIES));
+            for (Path pidFile : DurableFiles.listDirectory(cluster.resolve("pids"))) {
+                ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+                        .orElseThrow()
+                        .destroyForcibly();
+            }
+            // The command fails if the kill precedes its last poll.
+            start.get();
+        }
+        assertThat(hasFile("-shard-", BLOB_DIRECTORIES))
+                .as("the conversion is incomplete")
+                .isTrue();
+    }
+
+    private boolean hasFile(String namePart, List<String> directories) {
+        return directories.stream()
+                .flatMap(name -> Stream.of(directory.resolve(name).toFile().list()))
+                .anyMatch(name -> name.contains(namePart));
+    }
+
+    private static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+        while (!condition.getAsBoolean()) {
+            assertThat(Instant.now()).as(description).isBefore(deadline);
+            Thread.sleep(1);
         }
     }
 

@@ -40,7 +40,7 @@ final class BenchmarkIndex {
         long startNanos = System.nanoTime();
         for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
             shards.add(Shard.open(
-                    new CountingSource(FileByteSource.open(LocalIndex.getShardPath(directory, shard)), pageCount),
+                    new CountingSource(FileByteSource.open(LocalIndex.getIndexPath(directory, shard)), pageCount),
                     LocalIndex.INSTANCE_ID,
                     residentCodes));
         }

@@ -1,19 +1,26 @@
 package org.gngtree.cluster.build;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.gngtree.cluster.build.publish.ShardResult;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ReplaceShard;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.ReplicaHealth;
 import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardSummary;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rebuilds, bit for bit, the shards that have lost every replica, from the input of their build. Runs on the leader. */
+/**
+ * Rebuilds, bit for bit, the index files that have lost every replica, from the input of their build. A lost shard file of
+ * release 0.1.0 is replaced by the index file that its conversion would have written. Runs on the leader.
+ */
 public final class ShardRebuilder {
     private static final Logger LOG = LoggerFactory.getLogger(ShardRebuilder.class);
     private static final int CONCURRENCY = 8;
@@ -31,7 +38,7 @@ public final class ShardRebuilder {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         List<Blob> lostShards = catalog.blobs().values().stream()
-                .filter(blob -> BlobKind.SHARD.matchesName(blob.name())
+                .filter(blob -> (BlobKind.INDEX.matchesName(blob.name()) || BlobKind.SHARD.matchesName(blob.name()))
                         && health.findRebuildTarget(blob).isPresent())
                 .toList();
         services.node
@@ -53,8 +60,24 @@ public final class ShardRebuilder {
         services.workspaces.useWorkspace(job, workspace -> {
             Manifest manifest = services.manifests.getManifest(catalog, buildId).manifest();
             workspace.getValues().publishPlan(manifest.getUpperTree(), manifest.getPlan());
-            return services.shardBuilder.requestShard(
-                    worker, job, manifest.getUpperTree(), manifest.getPlan(), BlobNames.getIndex(blob.name()), blob);
+            int shardIndex = BlobNames.getIndex(blob.name());
+            boolean isIndex = BlobKind.INDEX.matchesName(blob.name());
+            ShardResult result = services.shardBuilder.requestShard(
+                    worker, job, manifest.getUpperTree(), manifest.getPlan(), shardIndex, isIndex ? blob : null);
+            if (!isIndex) {
+                replaceShard(blob, worker, result, manifest.getSummary(shardIndex));
+            }
+            return result;
         });
+    }
+
+    private void replaceShard(Blob shard, String worker, ShardResult result, ShardSummary expected) {
+        if (!ShardSummary.fromBytes(result.summary()).hasSameSubtrees(expected)) {
+            throw new IllegalStateException("the rebuilt subtrees of " + shard.name() + " differ from the manifest's");
+        }
+        List<String> replicas = Stream.concat(Stream.of(worker), shard.replicas().stream())
+                .distinct()
+                .toList();
+        leadership.commitCommand(new ReplaceShard(result.blob().withReplicas(replicas)));
     }
 }

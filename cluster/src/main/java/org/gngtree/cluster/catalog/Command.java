@@ -31,6 +31,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
     @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
+    @JsonSubTypes.Type(ReplaceShard.class),
     @JsonSubTypes.Type(AgeHistory.class)
 })
 public interface Command {

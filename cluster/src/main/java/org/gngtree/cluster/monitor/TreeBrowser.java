@@ -12,6 +12,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.TreeNodeStatus;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
@@ -21,12 +22,14 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.core.filter.ReferenceDistance;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardPlan;
+import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +90,7 @@ public final class TreeBrowser {
                 .boxed()
                 .toList()
                 .indexOf(treeNodeId);
-        Blob blob = catalog.requireBlob(catalog.getBuildKey(version.buildId()).getShardName(shard));
+        Blob blob = IndexBlobs.requireIndexBlob(catalog, catalog.getBuildKey(version.buildId()), shard);
         return callReplica(new SubtreeRequest(version.number(), blob, shard, subtreeIndex, childIndexes, depth));
     }
 
@@ -141,11 +144,17 @@ public final class TreeBrowser {
                 treeNode.maxId(),
                 request.shard(),
                 request.blob().replicas(),
-                subtree.getRegion().radius(),
+                computeRadius(subtree, treeNode.box()),
                 treeNode.children().stream()
                         .map(child -> new TreeNodeStatus.Child(
                                 child.childIndex(), child.rowCount(), child.isLeaf(), request.shard()))
                         .toList());
+    }
+
+    /** Only a subtree's root stores a ball, so this is the smaller of that ball and the one around {@code box}. */
+    private static double computeRadius(IndexSubtree subtree, Hyperbox box) {
+        double diagonal = Math.sqrt(ReferenceDistance.computeSquaredDistance(box.lower(), box.upper(), 0));
+        return Math.min(subtree.getRegion().radius(), diagonal / 2);
     }
 
     private static List<Integer> parsePath(@Nullable String path) {

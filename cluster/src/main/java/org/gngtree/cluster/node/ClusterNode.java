@@ -12,6 +12,7 @@ import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
 import org.gngtree.cluster.monitor.TreeBrowser;
@@ -83,6 +84,7 @@ public final class ClusterNode {
 
         LabelStore labelStore = new LabelStore(node, store, replicator);
         labelStore.registerHandlers();
+        new ShardConverter(node, store, transfer, manifests).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
         queryCounters = new QueryCounters(self.name());
@@ -90,7 +92,7 @@ public final class ClusterNode {
                 node,
                 IngestServices.create(node, store, replicator, labelStore, runtime.importSources()),
                 new QueryService(node, catalogReader, manifests),
-                new VersionVerifier(node, store, manifests),
+                new VersionVerifier(node, store, manifests, rows.getInputRows()),
                 versionLoader,
                 profiler,
                 new TreeBrowser(node, catalogReader, manifests, shards),

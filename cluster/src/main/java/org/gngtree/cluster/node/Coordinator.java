@@ -16,6 +16,7 @@ import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -130,6 +131,11 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 new ShardRebuilder(buildServices, leadership)::rebuildLostShards);
+        tasks.repeatWhile(
+                "Converting shards",
+                isCurrent,
+                MAINTENANCE_INTERVAL,
+                new ShardMigration(node, leadership)::startConversions);
         tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(
                 "Scheduling builds",

@@ -16,6 +16,7 @@ import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -197,7 +198,7 @@ final class ProbeDispatcher {
 
     private List<String> orderReplicas(Target target) {
         return routes.orderReplicas(
-                catalog.requireBlob(build.getIndexName(target.shard)).replicas(), target.replicaIndex);
+                IndexBlobs.requireIndexBlob(catalog, build, target.shard).replicas(), target.replicaIndex);
     }
 
     /** Returns an empty name for a shard without replicas, whose search then fails with its own message. */

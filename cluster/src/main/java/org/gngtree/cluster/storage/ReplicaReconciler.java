@@ -122,7 +122,9 @@ public final class ReplicaReconciler {
                 if (node.catalogClient().hasLeaderContact() || !isUnlistedCopy(catalog, name)) {
                     nanoTime = previousNanoTimes.getOrDefault(name, nanoTime);
                 }
-                boolean isDue = wasNeverPublished(catalog, name) || node.tasks().hasElapsed(nanoTime, DELETION_DELAY);
+                boolean isDue = wasNeverPublished(catalog, name)
+                        || isConvertedShard(catalog, name)
+                        || node.tasks().hasElapsed(nanoTime, DELETION_DELAY);
                 if (!isDue || !Tasks.tryAction("Deleting " + name, () -> store.deleteBlob(name))) {
                     unreferencedNanoTimes.put(name, nanoTime);
                 }
@@ -135,10 +137,22 @@ public final class ReplicaReconciler {
         boolean isCache = BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE;
         Blob blob = catalog.blobs().get(isCache ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
         return catalog.isOwnerActive(BlobNames.getOwnerId(name))
+                || isUncommittedConversion(catalog, name)
                 || (blob != null
                         && (isBroadcast(name)
                                 || blob.replicas().isEmpty()
                                 || blob.replicas().contains(node.getName())));
+    }
+
+    private static boolean isUncommittedConversion(Catalog catalog, String name) {
+        return (BlobKind.INDEX.matchesName(name) || BlobKind.ROWS.matchesName(name))
+                && catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.SHARD));
+    }
+
+    /** No query reads such a file, so its space is freed at once. */
+    private static boolean isConvertedShard(Catalog catalog, String name) {
+        return BlobKind.SHARD.matchesName(name)
+                && catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.INDEX));
     }
 
     private boolean isUnlistedCopy(Catalog catalog, String name) {

@@ -14,13 +14,14 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rows.InputRows;
 import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -31,12 +32,11 @@ import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.ShardVerifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rereads a version. Every reachable replica of its shards, input and labels is compared with its checksum; one intact replica
- * of each shard is checked against the tree's invariants; and the rows of the shards are compared with the input.
+ * Rereads a version. Every reachable replica of its index files, input and labels is compared with its checksum; one intact
+ * replica of each index file is checked against its rows and the tree's invariants; and the rows of the shards are compared with the input.
  */
 public final class VersionVerifier {
     private static final RpcMethod<BlobList, StringList> CHECK_FILES = RpcMethod.define(
@@ -52,11 +52,13 @@ public final class VersionVerifier {
     private final NodeContext node;
     private final BlobStore store;
     private final ManifestCache manifests;
+    private final IndexChecker indexChecker;
 
-    public VersionVerifier(NodeContext node, BlobStore store, ManifestCache manifests) {
+    public VersionVerifier(NodeContext node, BlobStore store, ManifestCache manifests, InputRows inputRows) {
         this.node = node;
         this.store = store;
         this.manifests = manifests;
+        this.indexChecker = new IndexChecker(node, store, inputRows);
         node.rpc().registerHandler(CHECK_FILES, this::checkLocalFiles);
         node.rpc().registerHandler(CHECK_SHARDS, this::checkLocalShards);
         node.rpc().registerHandler(SUM_INPUT, this::sumLocalInput);
@@ -71,12 +73,13 @@ public final class VersionVerifier {
         Blob manifestBlob = catalog.requireBlob(key.getManifestName());
         Manifest manifest = manifests.loadManifest(manifestBlob).manifest();
         List<Chunk> input = catalog.getInput(version.buildId());
-        List<String> shardNames = IntStream.range(0, version.shardCount())
-                .mapToObj(index -> key.getShardName(index))
+        List<String> indexNames = IntStream.range(0, version.shardCount())
+                .mapToObj(index ->
+                        IndexBlobs.requireIndexBlob(catalog, key, index).name())
                 .toList();
         List<Blob> blobs = Stream.of(
                         List.of(manifestBlob.name()),
-                        shardNames,
+                        indexNames,
                         input.stream()
                                 .flatMap(chunk -> chunk.listBlobNames().stream())
                                 .toList())
@@ -99,9 +102,9 @@ public final class VersionVerifier {
                             node.scheduler(),
                             STRAGGLER_POLICY,
                             replicaFunction,
-                            (worker, names) ->
-                                    node.peers().callNode(worker, CHECK_SHARDS, new ShardRequest(manifestBlob, names)))
-                    .streamReplies(shardNames, reply -> problems.addAll(reply.values()));
+                            (worker, names) -> node.peers()
+                                    .callNode(worker, CHECK_SHARDS, new ShardRequest(key, manifestBlob, names)))
+                    .streamReplies(indexNames, reply -> problems.addAll(reply.values()));
             sumInput(input, dataset.dimension(), replicaFunction)
                     .findMismatch(input, manifest)
                     .ifPresent(problems::add);
@@ -176,20 +179,8 @@ public final class VersionVerifier {
 
     private StringList checkLocalShards(ShardRequest request) {
         Manifest manifest = manifests.loadManifest(request.manifest()).manifest();
-        return new StringList(collectInParallel(request.shardNames(), name -> {
-            List<String> problems = store.streamBlob(
-                    name,
-                    Scheduler.WorkClass.BACKGROUND,
-                    source -> ShardVerifier.verify(manifest, BlobNames.getIndex(name), source, name));
-            // Damage since the first pass concerns this replica only, so the caller must try another one.
-            if (!problems.isEmpty()
-                    && !store.checkBlob(
-                            node.catalogClient().lookUp(catalog -> catalog.requireBlob(name)),
-                            Scheduler.WorkClass.BACKGROUND)) {
-                throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " on " + node.getName() + " is damaged");
-            }
-            return problems;
-        }));
+        return new StringList(collectInParallel(
+                request.indexNames(), name -> indexChecker.checkIndex(manifest, request.key(), name)));
     }
 
     private InputChecksum sumLocalInput(InputRequest request) {
@@ -217,7 +208,7 @@ public final class VersionVerifier {
 
     private record StringList(List<String> values) {}
 
-    private record ShardRequest(Blob manifest, List<String> shardNames) {}
+    private record ShardRequest(BuildKey key, Blob manifest, List<String> indexNames) {}
 
     private record InputRequest(List<Chunk> chunks, int dimension) {}
 }

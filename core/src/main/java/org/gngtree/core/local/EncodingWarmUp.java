@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.shard.ShardWriter;
+import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
@@ -32,7 +32,7 @@ final class EncodingWarmUp {
         RowBlock rows = RowBlock.wrap(DIMENSION, 0, values);
         List<Subtree> subtrees = List.of(new Subtree(TreeNode.createLeaf(0, rows, 0, LEAF_SIZE), rows));
         for (int index = 0; index < WRITE_COUNT; index++) {
-            ShardWriter.write(OutputStream.nullOutputStream(), LocalIndex.INSTANCE_ID, subtrees);
+            IndexWriter.write(OutputStream.nullOutputStream(), LocalIndex.INSTANCE_ID, subtrees);
         }
     }
 }

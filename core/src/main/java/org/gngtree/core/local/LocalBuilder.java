@@ -2,18 +2,18 @@ package org.gngtree.core.local;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
-import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
 import org.gngtree.core.tree.TreeNode;
@@ -31,10 +31,10 @@ public final class LocalBuilder {
     private final ShardRowStore store;
     private final Path directory;
 
-    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory, ThreadBuffers buffers) {
+    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory) {
         this.tree = tree;
         this.plan = ShardPlan.pack(tree, shardRowCount);
-        this.store = new ShardRowStore(tree, plan, directory, buffers);
+        this.store = new ShardRowStore(tree, plan, directory);
         this.directory = directory;
     }
 
@@ -64,7 +64,7 @@ public final class LocalBuilder {
                     parameters, source.getDimension(), rowCount, 0, rowCount - 1, limits.subtreeRowLimit());
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
             UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
-            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath(), buffers);
+            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath());
             builder.store.addInput(input, pool);
             long shardStartNanos = System.nanoTime();
             long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();
@@ -81,30 +81,20 @@ public final class LocalBuilder {
         }
     }
 
-    /** Writes each subtree while its rows are still in the processor's caches. */
     private ShardResult buildShard(int shard) throws IOException {
         long startNanos = System.nanoTime();
-        IntFunction<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
-        long loadNanos = System.nanoTime() - startNanos;
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
-        ShardResult result = StagingDirectory.writeDurably(LocalIndex.getShardPath(directory, shard), output -> {
-            ShardWriter writer =
-                    new ShardWriter(output, LocalIndex.INSTANCE_ID, tree.getDimension(), treeNodeIds.length);
-            long constructionNanos = loadNanos;
-            double squaredError = 0;
-            RowBlock leafRows = new RowBlock(tree.getDimension(), 0);
-            for (int index = 0; index < treeNodeIds.length; index++) {
-                constructionNanos -= System.nanoTime();
-                Subtree subtree = SubtreeBuilder.build(
-                        tree.getParameters(), tree.getSpec(treeNodeIds[index]), subtreeRows.apply(index));
-                constructionNanos += System.nanoTime();
-                writer.writeSubtree(subtree);
-                squaredError += computeSquaredError(subtree, leafRows);
-            }
-            return new ShardResult(writer.writeSummary(), squaredError, constructionNanos, 0);
-        });
-        return new ShardResult(
-                result.summary(), result.squaredError(), result.constructionNanos(), System.nanoTime() - startNanos);
+        List<Subtree> subtrees = new ArrayList<>();
+        for (RowBlock rows : store.takeSubtreeRows(shard)) {
+            subtrees.add(SubtreeBuilder.build(tree.getParameters(), tree.getSpec(treeNodeIds[subtrees.size()]), rows));
+        }
+        long constructionNanos = System.nanoTime() - startNanos;
+        RowBlock leafRows = new RowBlock(tree.getDimension(), 0);
+        double squaredError = subtrees.stream()
+                .mapToDouble(subtree -> computeSquaredError(subtree, leafRows))
+                .sum();
+        ShardSummary summary = new LocalShard(directory, shard).writeFiles(subtrees);
+        return new ShardResult(summary, squaredError, constructionNanos, System.nanoTime() - startNanos);
     }
 
     /** Returns the sum over all rows of the squared distance to the mean of the row's leaf. */
@@ -127,10 +117,8 @@ public final class LocalBuilder {
     private Manifest writeManifest(long shardRowCount, List<ShardResult> shards) throws IOException {
         Manifest manifest = Manifest.create(
                 tree, shardRowCount, shards.stream().map(ShardResult::summary).toList());
-        return StagingDirectory.writeDurably(LocalIndex.getManifestPath(directory), output -> {
-            output.write(manifest.toBytes());
-            return manifest;
-        });
+        DurableFiles.writeFile(LocalIndex.getManifestPath(directory), manifest.toBytes());
+        return manifest;
     }
 
     private record ShardResult(ShardSummary summary, double squaredError, long constructionNanos, long totalNanos) {}

@@ -9,60 +9,50 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
-import org.gngtree.core.data.ByteSource;
-import org.gngtree.core.data.CorruptDataException;
-import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.SearchTask;
 import org.gngtree.core.search.ShardRouter;
-import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.Shard;
-import org.gngtree.core.shard.ShardSummary;
 
-/** The directory of a single-process build: a manifest and its shards, open for search. Thread-safe. */
+/** The directory of a single-process build, open for search: a manifest, and an index file and a row file per shard. Thread-safe. */
 public final class LocalIndex implements Closeable {
-    /** The instance id of every local shard. {@link #open} identifies the shards by their summaries. */
+    /** The instance id of every local index file and row file. {@link #open} identifies them by their subtrees' hashes. */
     public static final String INSTANCE_ID = "local";
 
     private final Manifest manifest;
     private final ShardRouter router;
-    private final List<Shard> shards;
+    private final LocalShards shards;
 
-    private LocalIndex(Manifest manifest, List<Shard> shards) {
-        this.manifest = manifest;
-        this.router = new ShardRouter(manifest);
-        this.shards = List.copyOf(shards);
+    /** Opens an index whose resident index files may take {@code memoryBytes}. */
+    LocalIndex(Path directory, long memoryBytes) throws IOException {
+        manifest = readManifest(directory);
+        LocalMigration.convertShards(directory, manifest);
+        router = new ShardRouter(manifest);
+        shards = new LocalShards(directory, manifest, router, memoryBytes);
     }
 
     public static Path getManifestPath(Path directory) {
         return directory.resolve("manifest");
     }
 
-    public static Path getShardPath(Path directory, int shard) {
-        return directory.resolve(String.format(Locale.ROOT, "shard-%05d", shard));
+    public static Path getIndexPath(Path directory, int shard) {
+        return getNumberedPath(directory, "index", shard);
     }
 
-    /** Opens all shards. Their codes are resident as far as they fit in half of the maximum heap size. */
+    public static Path getRowFilePath(Path directory, int shard) {
+        return getNumberedPath(directory, "rows", shard);
+    }
+
+    static Path getNumberedPath(Path directory, String prefix, int shard) {
+        return directory.resolve(String.format(Locale.ROOT, "%s-%05d", prefix, shard));
+    }
+
+    /**
+     * Opens an index, after converting it if release 0.1.0 wrote it. Its index files are resident as far as they fit in half
+     * of the maximum heap size.
+     */
     public static LocalIndex open(Path directory) throws IOException {
-        Manifest manifest = readManifest(directory);
-        long memoryBudget = Runtime.getRuntime().maxMemory() / 2;
-        List<Shard> shards = new ArrayList<>();
-        try {
-            for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
-                ShardSummary summary = manifest.getSummary(shard);
-                boolean residentCodes = Shard.estimateResidentBytes(
-                                summary.getRowCount(), manifest.getUpperTree().getDimension())
-                        <= memoryBudget;
-                shards.add(openShard(getShardPath(directory, shard), summary, residentCodes));
-                memoryBudget -= shards.getLast().getMemoryBytes();
-            }
-        } catch (IOException exception) {
-            closeShards(shards);
-            throw exception;
-        }
-        return new LocalIndex(manifest, shards);
+        return new LocalIndex(directory, Runtime.getRuntime().maxMemory() / 2);
     }
 
     private static Manifest readManifest(Path directory) throws IOException {
@@ -70,27 +60,7 @@ public final class LocalIndex implements Closeable {
         if (!Files.isRegularFile(path)) {
             throw new IOException(directory + " is not an index directory: it has no file named " + path.getFileName());
         }
-        try {
-            return Manifest.fromBytes(Files.readAllBytes(path));
-        } catch (CorruptDataException exception) {
-            throw new CorruptDataException(path + ": " + exception.getMessage());
-        }
-    }
-
-    private static Shard openShard(Path path, ShardSummary expectedSummary, boolean residentCodes) throws IOException {
-        ByteSource source = FileByteSource.open(path);
-        try {
-            Shard shard = Shard.open(source, INSTANCE_ID, residentCodes);
-            if (!shard.getSummary().equals(expectedSummary)) {
-                throw new CorruptDataException("the file's summary differs from the manifest's");
-            }
-            return shard;
-        } catch (IOException exception) {
-            source.close();
-            throw exception instanceof CorruptDataException
-                    ? new CorruptDataException(path + ": " + exception.getMessage())
-                    : exception;
-        }
+        return LocalShard.nameDamagedFile(path, file -> Manifest.fromBytes(Files.readAllBytes(file)));
     }
 
     public Manifest getManifest() {
@@ -101,29 +71,24 @@ public final class LocalIndex implements Closeable {
         return manifest.getUpperTree().getDimension();
     }
 
-    /** Returns the exact answer. With several threads, a kNN query first takes a bound from its nearest shard. */
+    /** Returns the exact answer. With several threads or non-resident index files, a kNN query first takes a bound from its nearest shard. */
     public Hits search(Query query, int threadCount) throws IOException {
         query.checkDimension(getDimension());
-        if (threadCount <= 1 || shards.size() <= 1) {
+        int shardCount = manifest.getPlan().getShardCount();
+        if (shardCount <= 1 || (threadCount <= 1 && shards.areAllResident())) {
             BitSet allShards = new BitSet();
-            allShards.set(0, shards.size());
-            return searchShards(allShards, query, Double.POSITIVE_INFINITY);
+            allShards.set(0, shardCount);
+            return shards.searchShards(allShards, query, Double.POSITIVE_INFINITY);
         }
         BitSet seedShards = router.selectSeedShards(query);
-        Hits seedHits = searchShards(seedShards, query, Double.POSITIVE_INFINITY);
+        Hits seedHits = shards.searchShards(seedShards, query, Double.POSITIVE_INFINITY);
         double bound = seedHits.getBound(query);
         BitSet remainingShards = router.selectShards(query, bound);
         remainingShards.andNot(seedShards);
         int[] remaining = remainingShards.stream().toArray();
         List<Hits> parts = new ArrayList<>(List.of(seedHits));
-        parts.addAll(searchInParallel(remaining, query, bound, Math.min(threadCount, remaining.length)));
+        parts.addAll(searchInParallel(remaining, query, bound, Math.min(Math.max(1, threadCount), remaining.length)));
         return Hits.merge(query, parts);
-    }
-
-    private Hits searchShards(BitSet indexes, Query query, double bound) throws IOException {
-        List<Shard> selectedShards = indexes.stream().mapToObj(shards::get).toList();
-        return ShardSearcher.runTask(
-                SearchTask.create(selectedShards, query, bound).withRouter(router, indexes));
     }
 
     private List<Hits> searchInParallel(int[] shardIndexes, Query query, double bound, int taskCount)
@@ -137,18 +102,12 @@ public final class LocalIndex implements Closeable {
             groups.add(group);
         }
         try (TaskPool pool = new TaskPool(Executors.newVirtualThreadPerTaskExecutor())) {
-            return pool.mapAll(groups, group -> searchShards(group, query, bound));
+            return pool.mapAll(groups, group -> shards.searchShards(group, query, bound));
         }
     }
 
     @Override
     public void close() throws IOException {
-        closeShards(shards);
-    }
-
-    private static void closeShards(List<Shard> shards) throws IOException {
-        for (Shard shard : shards) {
-            shard.close();
-        }
+        shards.close();
     }
 }

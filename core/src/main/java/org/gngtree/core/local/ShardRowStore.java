@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
@@ -30,16 +29,13 @@ final class ShardRowStore {
     private final ShardPlan plan;
     private final Path directory;
 
-    private final ThreadBuffers buffers;
-
     private List<GroupedRows> residentRows = List.of();
     private long spillNanos;
 
-    ShardRowStore(UpperTree tree, ShardPlan plan, Path directory, ThreadBuffers buffers) {
+    ShardRowStore(UpperTree tree, ShardPlan plan, Path directory) {
         this.tree = tree;
         this.plan = plan;
         this.directory = directory;
-        this.buffers = buffers;
     }
 
     List<Integer> getShards() {
@@ -76,24 +72,25 @@ final class ShardRowStore {
         return path;
     }
 
-    /**
-     * Returns a function from the position of a subtree in {@code shard} to its rows, which stay valid until the next call
-     * of that function. Deletes the shard's temporary file. Thread-safe across shards.
-     */
-    IntFunction<RowBlock> takeSubtreeRows(int shard) throws IOException {
+    /** Returns the rows of each subtree of {@code shard}, and deletes its temporary file. Thread-safe across shards. */
+    List<RowBlock> takeSubtreeRows(int shard) throws IOException {
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
-        Path path = getSpillPath(shard);
-        if (!Files.exists(path)) {
-            return index -> buffers.gatherRows(residentRows, treeNodeIds[index]);
-        }
         List<RowBlock> subtrees = Arrays.stream(treeNodeIds)
                 .mapToObj(treeNodeId -> new RowBlock(
                         tree.getDimension(),
                         Math.toIntExact(tree.getSpec(treeNodeId).rowCount())))
                 .toList();
-        new RowSegments.Collector(treeNodeIds, subtrees).addSegments(Buffers.wrap(Files.readAllBytes(path)));
-        Files.delete(path);
-        return subtrees::get;
+        Path path = getSpillPath(shard);
+        if (Files.exists(path)) {
+            new RowSegments.Collector(treeNodeIds, subtrees).addSegments(Buffers.wrap(Files.readAllBytes(path)));
+            Files.delete(path);
+        }
+        for (int index = 0; index < treeNodeIds.length; index++) {
+            for (GroupedRows rows : residentRows) {
+                rows.appendRows(treeNodeIds[index], subtrees.get(index));
+            }
+        }
+        return subtrees;
     }
 
     private Path getSpillPath(int shard) {

@@ -1,15 +1,10 @@
 package org.gngtree.core.local;
 
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import org.gngtree.core.io.DurableFiles;
 
 /** A temporary directory beside the output directory, which becomes the output in one rename or is deleted on close. */
@@ -41,17 +36,6 @@ final class StagingDirectory implements Closeable {
 
     Path getPath() {
         return path;
-    }
-
-    /** Creates {@code file}, passes it to {@code writer} and forces it to disk. */
-    static <R> R writeDurably(Path file, TaskPool.Task<OutputStream, R> writer) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 18);
-            R result = writer.apply(output);
-            output.flush();
-            channel.force(true);
-            return result;
-        }
     }
 
     /** Renames this directory to the output directory. The rename fails if that has become non-empty. */

@@ -10,9 +10,10 @@ import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.BlockLayout;
-import org.gngtree.core.io.FloatCodec;
 import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shard.SubtreeSummary;
 
@@ -21,9 +22,6 @@ import org.gngtree.core.shard.SubtreeSummary;
  * read, so damage causes a {@link CorruptDataException} and never a wrong value. Thread-safe.
  */
 public final class RowFile implements RowReader, Closeable {
-    /** Copying this many unused bytes from the page cache costs about as much as another system call. */
-    private static final int MAX_GAP_BYTES = 4096;
-
     private final ByteSource source;
     private final BlockLayout[] sections;
     /** The row index at which each section starts, followed by the row count. */
@@ -66,46 +64,33 @@ public final class RowFile implements RowReader, Closeable {
         return rows;
     }
 
+    /** Returns {@link Query#measureRow} for each row of {@code request}. */
+    public double[] measureRows(RowRequest request) throws IOException {
+        Query query = request.query();
+        double[] measurements = new double[request.rowIndexes().length];
+        visitRows(request.rowIndexes(), (index, values) -> measurements[index] = query.measureRow(values, 0));
+        return measurements;
+    }
+
     /** Passes the rows at the ascending {@code rowIndexes} to {@code visitor}. Rows that are close share one read. */
     public void visitRows(int[] rowIndexes, RowVisitor visitor) throws IOException {
         RecordReader reader = new RecordReader();
-        float[] values = new float[dimension];
-        for (int index = 0; index < rowIndexes.length; ) {
-            int section = findSection(rowIndexes[index]);
-            int firstRow = firstRows[section];
-            int end = findReadEnd(rowIndexes, index, section);
-            reader.loadRecords(
-                    source, sections[section], rowIndexes[index] - firstRow, rowIndexes[end - 1] + 1 - firstRow);
-            for (; index < end; index++) {
-                int offset = reader.locateRecord(rowIndexes[index] - firstRow);
-                FloatCodec.decodeFloats(reader.getBytes(), offset, values, 0, dimension);
-                visitor.visitRow(index, values);
+        for (int end = 0; end < rowIndexes.length; ) {
+            int start = end;
+            int section = findSection(rowIndexes[start]);
+            while (end < rowIndexes.length && rowIndexes[end] < firstRows[section + 1]) {
+                end++;
             }
+            int[] records = new int[end - start];
+            Arrays.setAll(records, index -> rowIndexes[start + index] - firstRows[section]);
+            reader.visitRows(
+                    source, sections[section], records, (values, index) -> visitor.visitRow(start + index, values));
         }
     }
 
     private int findSection(int row) {
         int position = Arrays.binarySearch(firstRows, Objects.checkIndex(row, firstRows[sections.length]));
         return position >= 0 ? position : -position - 2;
-    }
-
-    /** Returns the end of the elements of {@code rowIndexes} that share a read with the one at {@code start}. */
-    private int findReadEnd(int[] rowIndexes, int start, int section) {
-        BlockLayout layout = sections[section];
-        int maxStep = 1 + MAX_GAP_BYTES / layout.recordSize();
-        long endRow = Math.min(firstRows[section + 1], (long) rowIndexes[start] + RecordReader.getMaxLoadCount(layout));
-        int end = start + 1;
-        for (; end < rowIndexes.length; end++) {
-            int step = rowIndexes[end] - rowIndexes[end - 1];
-            if (step < 0) {
-                throw new IllegalArgumentException(
-                        "rowIndexes must ascend, got %d after %d".formatted(rowIndexes[end], rowIndexes[end - 1]));
-            }
-            if (step > maxStep || rowIndexes[end] >= endRow) {
-                break;
-            }
-        }
-        return end;
     }
 
     /** Closes the source. */

@@ -86,6 +86,19 @@ public final class ShardSummary {
         return subtrees;
     }
 
+    /** Returns whether both summaries describe the same rows and trees. Their regions may differ. */
+    public boolean hasSameSubtrees(ShardSummary other) {
+        return rowChecksum == other.rowChecksum
+                && hasSubtreeHashes(other.decodeSubtrees().stream()
+                        .map(SubtreeSummary::hash)
+                        .toList());
+    }
+
+    public boolean hasSubtreeHashes(List<byte[]> hashes) {
+        return Arrays.deepEquals(
+                decodeSubtrees().stream().map(SubtreeSummary::hash).toArray(), hashes.toArray());
+    }
+
     public byte[] toBytes() {
         return bytes.clone();
     }

@@ -1,18 +1,25 @@
 package org.gngtree.core.shard;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.SectionReader;
+import org.gngtree.core.rows.RowReader;
+import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.UpperTree;
 
-/** Rereads a whole shard and checks it against the manifest, holding its nodes and the rows of one leaf in memory. */
+/**
+ * Rereads the index file of a shard and checks it against its rows and the manifest. Like a build, it holds all rows of the
+ * shard in memory.
+ */
 public final class ShardVerifier {
     private static final int MAX_PROBLEM_COUNT = 20;
 
@@ -20,11 +27,14 @@ public final class ShardVerifier {
 
     /**
      * Returns up to 20 problems, or none if the shard is valid. Damaged bytes are a problem, and not an exception. See
-     * {@link SubtreeVerifier} for the checks. Does not close {@code source}.
+     * {@link SubtreeVerifier} for the checks of the tree. The file must also equal the one that {@link IndexWriter} writes for
+     * the rows, which covers the codes. Does not close {@code source}.
      *
+     * @param rows is called once for each subtree
      * @throws IOException if a read fails for another reason
      */
-    public static List<String> verify(Manifest manifest, int shardIndex, ByteSource source, String instanceId)
+    public static List<String> verify(
+            Manifest manifest, int shardIndex, ByteSource source, String instanceId, RowReader rows)
             throws IOException {
         Set<String> problems = new LinkedHashSet<>();
         Consumer<String> reporter = problem -> {
@@ -33,21 +43,23 @@ public final class ShardVerifier {
             }
         };
         try {
-            List<ByteBuffer> splitters = new ArrayList<>();
-            Shard shard =
-                    Shard.open(source, instanceId, false, reader -> splitters.add(Buffers.wrap(reader.readFrame())));
-            verifySubtrees(manifest, shardIndex, shard, splitters, reporter);
+            List<Subtree> subtrees =
+                    verifySubtrees(manifest, shardIndex, ShardIndex.open(source, instanceId), rows, reporter);
+            if (!subtrees.isEmpty()) {
+                checkEncoding(source, instanceId, subtrees);
+            }
         } catch (CorruptDataException exception) {
             reporter.accept(String.valueOf(exception.getMessage()));
         }
         return List.copyOf(problems);
     }
 
-    private static void verifySubtrees(
-            Manifest manifest, int shardIndex, Shard shard, List<ByteBuffer> splitters, Consumer<String> reporter)
+    /** Returns the subtrees as recomputed from the rows, or none if the file does not have the shape of the shard. */
+    private static List<Subtree> verifySubtrees(
+            Manifest manifest, int shardIndex, ShardIndex shard, RowReader rows, Consumer<String> reporter)
             throws IOException {
         ShardSummary summary = manifest.getSummary(shardIndex);
-        if (!shard.getSummary().equals(summary)) {
+        if (!shard.getSummary().hasSameSubtrees(summary)) {
             reporter.accept("the file's summary differs from the manifest's");
         }
         int[] treeNodeIds = manifest.getPlan().getTreeNodeIds(shardIndex);
@@ -59,22 +71,43 @@ public final class ShardVerifier {
                             shard.getDimension(),
                             treeNodeIds.length,
                             upperTree.getDimension()));
-            return;
+            return List.of();
+        }
+        if (shard.getRowCount() != summary.getRowCount()) {
+            reporter.accept("the file has %d rows, expected %d".formatted(shard.getRowCount(), summary.getRowCount()));
+            return List.of();
         }
         List<SubtreeSummary> subtreeSummaries = summary.decodeSubtrees();
+        List<Subtree> subtrees = new ArrayList<>();
         long rowChecksum = 0;
         for (int index = 0; index < treeNodeIds.length; index++) {
             int treeNodeId = treeNodeIds[index];
+            IndexSubtree subtree = shard.getSubtrees().get(index);
+            IndexNode root = subtree.getRoot();
+            RowBlock subtreeRows = rows.readRows(root.firstRow(), shard.getIds(root.firstRow(), root.rowCount()));
             SubtreeVerifier verifier = new SubtreeVerifier(
                     upperTree,
-                    shard.getSubtrees().get(index),
-                    splitters.get(index),
+                    subtree,
+                    subtreeRows,
                     problem -> reporter.accept("subtree " + treeNodeId + ": " + problem));
-            rowChecksum += verifier.verifySubtree(treeNodeId, subtreeSummaries.get(index));
+            subtrees.add(verifier.verifySubtree(treeNodeId, subtreeSummaries.get(index)));
+            rowChecksum += RowChecksum.sumRows(subtreeRows);
         }
         if (rowChecksum != summary.getRowChecksum()) {
             reporter.accept(
                     "the row checksum is %016x, expected %016x".formatted(rowChecksum, summary.getRowChecksum()));
+        }
+        return subtrees;
+    }
+
+    private static void checkEncoding(ByteSource source, String instanceId, List<Subtree> subtrees) throws IOException {
+        byte[] actual = new byte[Math.toIntExact(source.getSize())];
+        SectionReader.readBytes(source, 0, actual, actual.length);
+        ByteArrayOutputStream expected = new ByteArrayOutputStream(actual.length);
+        IndexWriter.write(expected, instanceId, subtrees);
+        int position = Arrays.mismatch(actual, expected.toByteArray());
+        if (position >= 0) {
+            throw new CorruptDataException("the file differs from the encoding of its rows at position " + position);
         }
     }
 }

@@ -1,156 +1,132 @@
 package org.gngtree.core.shard;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.filter.LeafCodes;
-import org.gngtree.core.filter.ProjectedCodes;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.Splitter;
-import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.tree.Hyperbox;
-import org.gngtree.core.tree.TreeHash;
+import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.TreeNode;
 import org.gngtree.core.tree.UpperTree;
 
 /**
- * Checks one stored subtree from its rows. Every row must lie in the box, ball and id range of its leaf, of every ancestor
- * and of the manifest's region, and every splitter from the root of the upper tree down must assign it to that leaf. Codes,
- * repeated rows, counts and the hash must equal their recomputed values.
+ * Checks one stored subtree from its rows. Every row must lie in the box and id range of its leaf and of every ancestor, and
+ * in the subtree's region as the file and the manifest have it. Every splitter from the root of the upper tree down must
+ * assign it to that leaf. Counts and the hash must equal their recomputed values.
  */
 final class SubtreeVerifier {
     private final UpperTree upperTree;
-    private final StoredSubtree subtree;
-    private final ByteBuffer splitters;
+    private final IndexSubtree subtree;
+    private final RowBlock rows;
     private final Consumer<String> reporter;
-    private final RecordReader reader = new RecordReader();
     private final RowBlock leafRows;
     private final Deque<Assignment> assignments = new ArrayDeque<>();
     private final Deque<Bounds> enclosingBounds = new ArrayDeque<>();
-    private long rowChecksum;
-    private int leafIndex;
 
-    /** @param splitters the inner nodes' splitters in depth-first order */
-    SubtreeVerifier(UpperTree upperTree, StoredSubtree subtree, ByteBuffer splitters, Consumer<String> reporter) {
+    /** @param rows the rows of the subtree in index order */
+    SubtreeVerifier(UpperTree upperTree, IndexSubtree subtree, RowBlock rows, Consumer<String> reporter) {
         this.upperTree = upperTree;
         this.subtree = subtree;
-        this.splitters = splitters;
+        this.rows = rows;
         this.reporter = reporter;
         this.leafRows = new RowBlock(upperTree.getDimension(), 0);
     }
 
-    /** Reports all problems and returns the subtree's row checksum. */
-    long verifySubtree(int treeNodeId, SubtreeSummary expected) throws IOException {
+    /** Reports all problems, and returns the subtree with recomputed boxes and hashes. */
+    Subtree verifySubtree(int treeNodeId, SubtreeSummary expected) throws CorruptDataException {
         for (int child = treeNodeId; child != UpperTree.ROOT_NODE_ID; child = upperTree.getParentNodeId(child)) {
             int parent = upperTree.getParentNodeId(child);
             Splitter splitter = Objects.requireNonNull(upperTree.getSplitter(parent));
             assignments.add(new Assignment(
                     "upper node " + parent, splitter, Arrays.binarySearch(upperTree.getChildNodeIds(parent), child)));
         }
-        ProjectedCodes projectedCodes = subtree.getProjectedCodes();
-        if (projectedCodes != null && !projectedCodes.getProjection().isValid()) {
-            reporter.accept("the projection can lengthen a vector");
-        }
         NodeSpec spec = upperTree.getSpec(treeNodeId);
-        enclosingBounds.add(new Bounds("the manifest", expected.region(), spec.minId(), spec.maxId()));
-        SubtreeSummary actual =
-                SubtreeSummary.summarizeSubtree(subtree.getRoot(), verifyNode(subtree.getRoot(), "root"));
-        if (!Arrays.equals(actual.hash(), expected.hash())) {
+        enclosingBounds.add(new Bounds("the manifest", expected.region().box(), spec.minId(), spec.maxId()));
+        TreeNode root = verifyNode(subtree.getRoot(), "root");
+        checkBall("the manifest", expected.region());
+        checkBall("node root", subtree.getRegion());
+        if (!Arrays.equals(root.hash(), expected.hash())) {
             reporter.accept("the hash differs from the manifest's");
         }
-        checkCount("the row count", actual.rowCount(), expected.rowCount());
-        checkCount("the leaf count", actual.leafCount(), expected.leafCount());
-        checkCount("the maximum leaf size", actual.maxLeafSize(), expected.maxLeafSize());
-        return rowChecksum;
+        List<TreeNode> leaves = root.getLeaves();
+        checkCount("the row count", root.rowCount(), expected.rowCount());
+        checkCount("the leaf count", leaves.size(), expected.leafCount());
+        checkCount(
+                "the maximum leaf size",
+                leaves.stream().mapToInt(TreeNode::rowCount).max().orElseThrow(),
+                expected.maxLeafSize());
+        return new Subtree(root, rows);
     }
 
-    private byte[] verifyNode(ShardNode node, String path) throws IOException {
-        enclosingBounds.addLast(new Bounds("node " + path, node.region(), node.minId(), node.maxId()));
-        byte[] hash = node.isLeaf() ? verifyLeaf(node, path) : verifyInnerNode(node, path);
+    private TreeNode verifyNode(IndexNode node, String path) throws CorruptDataException {
+        enclosingBounds.addLast(new Bounds("node " + path, node.box(), node.minId(), node.maxId()));
+        TreeNode recomputed = node.isLeaf() ? verifyLeaf(node, path) : verifyInnerNode(node, path);
         enclosingBounds.removeLast();
-        return hash;
+        return recomputed;
     }
 
-    private byte[] verifyInnerNode(ShardNode node, String path) throws IOException {
+    private TreeNode verifyInnerNode(IndexNode node, String path) throws CorruptDataException {
         int childRowCount =
-                node.children().stream().mapToInt(ShardNode::rowCount).sum();
+                node.children().stream().mapToInt(IndexNode::rowCount).sum();
         if (childRowCount != node.rowCount()) {
             throw new CorruptDataException(
                     "node %s has %d rows, but its children have %d".formatted(path, node.rowCount(), childRowCount));
         }
-        Splitter splitter = Splitter.readFrom(splitters);
-        Map<Integer, byte[]> childHashes = new HashMap<>();
-        for (ShardNode child : node.children()) {
-            assignments.addLast(new Assignment("node " + path, splitter, child.childIndex()));
-            if (childHashes.put(child.childIndex(), verifyNode(child, path + "/" + child.childIndex())) != null) {
-                reporter.accept("node %s has child %d twice".formatted(path, child.childIndex()));
+        Splitter splitter = Objects.requireNonNull(node.splitter());
+        List<TreeNode> children = new ArrayList<>();
+        for (IndexNode child : node.children()) {
+            int minChildIndex = children.isEmpty() ? 0 : children.getLast().childIndex() + 1;
+            if (child.childIndex() < minChildIndex || child.childIndex() >= splitter.getChildCount()) {
+                throw new CorruptDataException("node %s has child %d, expected %d to %d"
+                        .formatted(path, child.childIndex(), minChildIndex, splitter.getChildCount() - 1));
             }
+            assignments.addLast(new Assignment("node " + path, splitter, child.childIndex()));
+            children.add(verifyNode(child, path + "/" + child.childIndex()));
             assignments.removeLast();
         }
-        return TreeHash.hashInnerNode(splitter, childHashes::get);
+        return TreeNode.createInnerNode(node.childIndex(), splitter, children);
     }
 
-    private byte[] verifyLeaf(ShardNode leaf, String path) throws IOException {
+    private TreeNode verifyLeaf(IndexNode leaf, String path) {
         int rowCount = leaf.rowCount();
         if (rowCount > upperTree.getParameters().leafSize()) {
             reporter.accept("leaf %s has %d rows, above the leaf size %d"
                     .formatted(path, rowCount, upperTree.getParameters().leafSize()));
         }
-        StoredSubtree.CodeSlice codes = subtree.loadCodes(leaf, null);
-        readLeafRows(leaf, subtree.openRows(leaf, codes));
+        int firstRow = leaf.firstRow() - subtree.getRoot().firstRow();
+        leafRows.clear();
+        leafRows.copyRows(rows, firstRow, leafRows.reserveRows(rowCount), rowCount);
         long[] ids = leafRows.getIds();
         if (IntStream.range(1, rowCount).anyMatch(row -> ids[row] <= ids[row - 1])) {
             reporter.accept("the ids of leaf " + path + " do not ascend");
         }
-        Hyperbox rowBox = Hyperbox.ofRows(leafRows, 0, rowCount);
-        enclosingBounds.forEach(bounds -> checkBounds(bounds, rowBox, path));
+        TreeNode recomputed = TreeNode.createLeaf(leaf.childIndex(), rows, firstRow, rowCount);
+        enclosingBounds.forEach(bounds -> checkBounds(bounds, recomputed.box(), path));
         assignments.forEach(assignment -> checkAssignment(assignment, path));
-        checkCodes(leaf, codes, path);
-        ProjectedCodes projectedCodes = subtree.getProjectedCodes();
-        if (projectedCodes != null && !projectedCodes.matchesLeaf(leafIndex++, leafRows)) {
-            reporter.accept("the projected codes of leaf " + path + " differ from its rows");
-        }
-        if (!Objects.equals(leaf.repeatedRow(), RepeatedRow.find(leafRows))) {
-            reporter.accept("the repeated row of leaf " + path + " differs from its rows");
-        }
-        long leafChecksum = RowChecksum.sumRows(leafRows);
-        rowChecksum += leafChecksum;
-        return TreeHash.hashLeaf(rowCount, leafChecksum, leaf.region().box());
+        return recomputed;
     }
 
-    private void readLeafRows(ShardNode leaf, LeafRows rows) throws IOException {
-        leafRows.clear();
-        float[] values = new float[leafRows.getDimension()];
-        RowDecoder decoder = new RowDecoder(values.length);
-        int endRow = leaf.firstRow() + leaf.rowCount();
-        for (int row = leaf.firstRow(); row < endRow; ) {
-            int loadEnd = row + Math.min(endRow - row, rows.getMaxLoadCount());
-            rows.loadRows(reader, row, loadEnd);
-            for (; row < loadEnd; row++) {
-                leafRows.addRow(rows.decodeRow(reader, decoder, row, values), values, 0);
-            }
+    private void checkBall(String owner, Region region) {
+        if (!(region.extendBall(rows).radius() <= region.radius())) {
+            reporter.accept("a row is outside the ball of " + owner);
         }
     }
 
     private void checkBounds(Bounds bounds, Hyperbox rowBox, String path) {
-        Region region = bounds.region;
         boolean inBox = IntStream.range(0, leafRows.getDimension())
-                .allMatch(axis -> region.box().lower()[axis] <= rowBox.lower()[axis]
-                        && rowBox.upper()[axis] <= region.box().upper()[axis]);
+                .allMatch(axis -> bounds.box.lower()[axis] <= rowBox.lower()[axis]
+                        && rowBox.upper()[axis] <= bounds.box.upper()[axis]);
         if (!inBox) {
             reporter.accept("leaf %s has a row outside the box of %s".formatted(path, bounds.owner));
-        }
-        if (!(region.extendBall(leafRows).radius() <= region.radius())) {
-            reporter.accept("leaf %s has a row outside the ball of %s".formatted(path, bounds.owner));
         }
         if (leafRows.getIds()[0] < bounds.minId || leafRows.getIds()[leafRows.getRowCount() - 1] > bounds.maxId) {
             reporter.accept("leaf %s has a row outside the id range of %s".formatted(path, bounds.owner));
@@ -173,15 +149,6 @@ final class SubtreeVerifier {
         }
     }
 
-    private void checkCodes(ShardNode leaf, StoredSubtree.CodeSlice actual, String path) {
-        byte[] expected = new byte[leaf.rowCount() * LeafCodes.getBytesPerRow(leafRows.getDimension())];
-        LeafCodes.encodeRows(leafRows, leaf.region().box(), expected, 0);
-        if (!Arrays.equals(
-                actual.codes(), actual.offset(), actual.offset() + expected.length, expected, 0, expected.length)) {
-            reporter.accept("the codes of leaf " + path + " differ from its rows");
-        }
-    }
-
     private void checkCount(String name, int actual, int expected) {
         if (actual != expected) {
             reporter.accept("%s is %d, expected %d".formatted(name, actual, expected));
@@ -191,5 +158,5 @@ final class SubtreeVerifier {
     /** One step of the path to the current leaf. */
     private record Assignment(String owner, Splitter splitter, int childIndex) {}
 
-    private record Bounds(String owner, Region region, long minId, long maxId) {}
+    private record Bounds(String owner, Hyperbox box, long minId, long maxId) {}
 }

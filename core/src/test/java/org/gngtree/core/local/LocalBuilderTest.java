@@ -15,6 +15,7 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.Manifest;
@@ -72,11 +73,13 @@ class LocalBuilderTest {
         try (LocalIndex index = LocalIndex.open(output)) {
             Manifest manifest = index.getManifest();
             assertThat(manifest.getRowChecksum()).isEqualTo(RowChecksum.sumRows(rows));
-            assertThat(output.toFile().list()).hasSize(manifest.getPlan().getShardCount() + 1);
+            assertThat(output.toFile().list()).hasSize(2 * manifest.getPlan().getShardCount() + 1);
             for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
-                ByteSource file = new ArrayByteSource(Files.readAllBytes(LocalIndex.getShardPath(output, shard)));
-                assertThat(ShardVerifier.verify(manifest, shard, file, LocalIndex.INSTANCE_ID))
-                        .isEmpty();
+                ByteSource file = new ArrayByteSource(Files.readAllBytes(LocalIndex.getIndexPath(output, shard)));
+                try (RowFile rowFile = new LocalShard(output, shard).openRowFile(manifest.getSummary(shard))) {
+                    assertThat(ShardVerifier.verify(manifest, shard, file, LocalIndex.INSTANCE_ID, rowFile))
+                            .isEmpty();
+                }
             }
         }
         assertThat(directory.toFile().list()).containsExactly("index");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -14,7 +13,6 @@ import org.gngtree.core.search.IndependentScan;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.QueryGenerator;
 import org.gngtree.core.shard.InputKind;
-import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.shard.TestIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,11 +24,19 @@ class LocalIndexTest {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"0,4", "3000,1", "3000,4"})
-    void answersEqualTheScan(int rowCount, int threadCount) throws IOException {
+    @CsvSource({
+        "0,4,100000000",
+        "3000,1,100000000",
+        "3000,4,100000000",
+        "3000,1,20000",
+        "3000,4,20000",
+        "3000,1,0",
+        "3000,4,0"
+    })
+    void answersEqualTheScan(int rowCount, int threadCount, long memoryBytes) throws IOException {
         RowBlock rows = writeIndex(rowCount);
         QueryGenerator generator = new QueryGenerator(new SplittableRandom(2), InputKind.LATTICE, rows);
-        try (LocalIndex index = LocalIndex.open(directory)) {
+        try (LocalIndex index = new LocalIndex(directory, memoryBytes)) {
             for (int trial = 0; trial < 100; trial++) {
                 Query query = generator.generateQuery();
                 assertThat(index.search(query, threadCount)).isEqualTo(IndependentScan.scanRows(rows, query));
@@ -44,10 +50,15 @@ class LocalIndexTest {
     void namesTheCauseWhenOpeningFails() throws IOException {
         assertThatThrownBy(() -> LocalIndex.open(directory)).hasMessageContaining("is not an index directory");
         writeIndex(3000);
-        Files.write(LocalIndex.getShardPath(directory, 1), Files.readAllBytes(LocalIndex.getShardPath(directory, 0)));
+        Files.write(LocalIndex.getIndexPath(directory, 1), Files.readAllBytes(LocalIndex.getIndexPath(directory, 0)));
         assertThatThrownBy(() -> LocalIndex.open(directory))
                 .isInstanceOf(CorruptDataException.class)
-                .hasMessageContaining("shard-00001");
+                .hasMessageContaining("index-00001");
+        Files.write(
+                LocalIndex.getRowFilePath(directory, 0), Files.readAllBytes(LocalIndex.getRowFilePath(directory, 1)));
+        assertThatThrownBy(() -> LocalIndex.open(directory))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("rows-00000");
     }
 
     private RowBlock writeIndex(int rowCount) throws IOException {
@@ -55,10 +66,7 @@ class LocalIndexTest {
         TestIndex index = TestIndex.build(rows, 32, 300);
         Files.write(LocalIndex.getManifestPath(directory), index.manifest().toBytes());
         for (int shard = 0; shard < index.subtrees().size(); shard++) {
-            try (OutputStream output = Files.newOutputStream(LocalIndex.getShardPath(directory, shard))) {
-                ShardWriter.write(
-                        output, LocalIndex.INSTANCE_ID, index.subtrees().get(shard));
-            }
+            new LocalShard(directory, shard).writeFiles(index.subtrees().get(shard));
         }
         return rows;
     }

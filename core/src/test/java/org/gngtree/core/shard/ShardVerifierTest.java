@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.filter.LeafCodes;
-import org.gngtree.core.filter.Region;
 import org.gngtree.core.io.ArrayByteSource;
-import org.gngtree.core.io.Checksums;
-import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.tree.Hyperbox;
@@ -65,7 +61,9 @@ class ShardVerifierTest {
         TestIndex changed = rewriteShards(single, ROW_COUNT);
         assertProblems(changed, "the hash differs");
         assertProblems(
-                new TestIndex(single.manifest(), changed.files(), List.of()), "the row checksum is", "summary differs");
+                new TestIndex(single.manifest(), changed.files(), changed.subtrees()),
+                "the row checksum is",
+                "summary differs");
     }
 
     @Test
@@ -113,69 +111,55 @@ class ShardVerifierTest {
 
     @Test
     void reportsAnotherShardsFile() throws IOException {
-        assertProblems(new TestIndex(sharded.manifest(), sharded.files().reversed(), List.of()), "summary differs");
+        assertProblems(
+                new TestIndex(sharded.manifest(), sharded.files().reversed(), sharded.subtrees()), "summary differs");
     }
 
     @Test
-    void reportsWrongLeafMetadata() throws IOException {
+    void reportsWrongBall() throws IOException {
+        double radius = openSingleSubtree().getRegion().radius();
         assertProblems(
-                replaceFirstLeaf((leaf, _) -> copyNode(
-                        leaf,
-                        leaf.maxId(),
-                        new Region(
-                                leaf.region().box(),
-                                leaf.region().centre(),
-                                leaf.region().radius() * 0.999),
-                        leaf.codeChecksum(),
-                        leaf.repeatedRow(),
-                        List.of())),
-                "outside the ball of node root/");
+                replaceBytes(
+                        Buffers.allocate(Double.BYTES).putDouble(radius),
+                        Buffers.allocate(Double.BYTES).putDouble(radius * 0.999)),
+                "outside the ball of node root");
+    }
+
+    @Test
+    void reportsWrongIdRange() throws IOException {
+        IndexNode leaf = openSingleSubtree().getRoot().listLeaves().getFirst();
         assertProblems(
-                replaceFirstLeaf((leaf, _) -> copyNode(
-                        leaf, leaf.maxId() - 1, leaf.region(), leaf.codeChecksum(), leaf.repeatedRow(), List.of())),
+                replaceBytes(
+                        Buffers.allocate(Integer.BYTES + 2 * Long.BYTES)
+                                .putInt(leaf.rowCount())
+                                .putLong(leaf.minId())
+                                .putLong(leaf.maxId()),
+                        Buffers.allocate(Integer.BYTES + 2 * Long.BYTES)
+                                .putInt(leaf.rowCount())
+                                .putLong(leaf.minId())
+                                .putLong(leaf.maxId() - 1)),
                 "outside the id range");
-        assertProblems(
-                replaceFirstLeaf((leaf, _) -> copyNode(
-                        leaf,
-                        leaf.maxId(),
-                        leaf.region(),
-                        leaf.codeChecksum(),
-                        new RepeatedRow(new float[DIMENSION], new long[] {2}),
-                        List.of())),
-                "the repeated row");
     }
 
+    /** Takes one frame, such as one of codes, from the index of the same tree with one value moved inside its leaf's box. */
     @Test
-    void reportsWrongProjectedCodes() throws IOException {
-        // Every float32 value is about 3, so the directions are longer than 1 and the bounds are wrong.
-        byte[] projectedCodes = new byte[ROW_COUNT * 200];
-        Arrays.fill(projectedCodes, (byte) 0x40);
-        assertProblems(
-                replaceSections((leaf, _) -> leaf, projectedCodes),
-                "the projected codes of leaf",
-                "can lengthen a vector");
-    }
-
-    @Test
-    void reportsWrongCodesOfARawLeaf() throws IOException {
-        // A value outside its cell makes the leaf raw.
-        subtree.rows().getValues()[1] = 50;
-        assertThat(replaceFirstLeaf((leaf, _) -> leaf).verifyShards())
-                .noneMatch(problem -> problem.contains("the codes of leaf"));
-        assertProblems(replaceFirstLeaf(ShardVerifierTest::changeFirstCode), "the codes of leaf");
-    }
-
-    /** The codes of a packed leaf are part of its values. */
-    @Test
-    void reportsWrongCodesOfAPackedLeaf() throws IOException {
-        assertThat(replaceFirstLeaf((leaf, _) -> leaf).verifyShards()).isEmpty();
-        assertProblems(replaceFirstLeaf(ShardVerifierTest::changeFirstCode), "the hash differs");
-    }
-
-    private static ShardNode changeFirstCode(ShardNode leaf, byte[] codes) {
-        codes[0] ^= 1;
-        int checksum = Checksums.computeCrc(codes, 0, leaf.rowCount() * LeafCodes.getBytesPerRow(DIMENSION));
-        return copyNode(leaf, leaf.maxId(), leaf.region(), checksum, leaf.repeatedRow(), List.of());
+    void reportsEachFrameThatEncodesAnotherRow() throws IOException {
+        assertThat(writeFrames(readFrames(single)).verifyShards()).isEmpty();
+        Hyperbox box = subtree.root().getLeaves().getFirst().box();
+        float[] values = subtree.rows().getValues();
+        float original = values[0];
+        values[0] = original - box.lower()[0] > box.upper()[0] - original ? box.lower()[0] : box.upper()[0];
+        List<byte[]> wrongFrames = readFrames(rewriteShards(single, ROW_COUNT));
+        values[0] = original;
+        int plantedCount = 0;
+        for (int index = 0; index < wrongFrames.size(); index++) {
+            List<byte[]> frames = readFrames(single);
+            if (!Arrays.equals(frames.set(index, wrongFrames.get(index)), wrongFrames.get(index))) {
+                assertProblems(writeFrames(frames), "differs from the encoding of its rows");
+                plantedCount++;
+            }
+        }
+        assertThat(plantedCount).isPositive();
     }
 
     private static void assertProblems(TestIndex index, String... expectedFragments) throws IOException {
@@ -198,68 +182,44 @@ class ShardVerifierTest {
                                 .toList());
     }
 
-    /** Copies the single shard section by section, with its first leaf and its codes changed by {@code fault}. */
-    private TestIndex replaceFirstLeaf(BiFunction<ShardNode, byte[], ShardNode> fault) throws IOException {
-        return replaceSections(fault, new byte[0]);
+    private IndexSubtree openSingleSubtree() throws IOException {
+        return ShardIndex.open(new ArrayByteSource(single.files().getFirst()), TestIndex.INSTANCE_ID)
+                .getSubtrees()
+                .getFirst();
     }
 
-    private TestIndex replaceSections(BiFunction<ShardNode, byte[], ShardNode> fault, byte[] projectedCodes)
-            throws IOException {
-        FileHeader header = ShardWriter.createHeader(TestIndex.INSTANCE_ID);
-        SectionReader reader =
-                new SectionReader(new ArrayByteSource(single.files().getFirst()), header);
-        ByteArrayOutputStream file = new ByteArrayOutputStream();
-        SectionWriter writer = new SectionWriter(file, header);
-        writer.writeFrame(reader.readFrame());
-        byte[] footer = reader.readFooter(Long.BYTES);
-        byte[] contentKey = reader.readFrame();
-        writer.writeFrame(contentKey);
-        reader.extendSalt(Buffers.wrap(contentKey).getLong());
-        writer.extendSalt(Buffers.wrap(contentKey).getLong());
-        reader.skipBytes(Buffers.wrap(footer).getLong());
-        long rowPosition = writer.getPosition();
-        SubtreeEncoder encoder = new SubtreeEncoder(subtree, new RowEncoder(writer, DIMENSION));
-        Buffers.wrap(footer).putLong(writer.getPosition() - rowPosition);
-        ShardNode root = ShardNode.fromBytes(reader.readFrame(), DIMENSION);
-        writer.writeFrame(mapFirstLeaf(root, leaf -> fault.apply(leaf, encoder.getCodes()))
-                .toBytes());
-        reader.skipFrame();
-        writer.writeFrame(encoder.getRecordSizes());
-        reader.skipBytes(encoder.getCodes().length);
-        writer.writeBytes(encoder.getCodes());
-        reader.skipFrame();
-        writer.writeFrame(projectedCodes);
-        writer.writeFrame(reader.readFrame());
-        writer.writeFrame(reader.readFrame());
-        writer.writeFooter(footer);
-        return new TestIndex(single.manifest(), List.of(file.toByteArray()), List.of());
+    /** Copies the single index file, with {@code replacement} for each occurrence of {@code original} in a frame. */
+    private TestIndex replaceBytes(ByteBuffer original, ByteBuffer replacement) throws IOException {
+        HexFormat hex = HexFormat.ofDelimiter(" ");
+        return writeFrames(readFrames(single).stream()
+                .map(frame -> hex.parseHex(hex.formatHex(frame)
+                        .replace(hex.formatHex(original.array()), hex.formatHex(replacement.array()))))
+                .toList());
     }
 
-    private static ShardNode mapFirstLeaf(ShardNode node, UnaryOperator<ShardNode> mapper) {
-        if (node.isLeaf()) {
-            return mapper.apply(node);
+    private static List<byte[]> readFrames(TestIndex index) throws IOException {
+        SectionReader reader = new SectionReader(
+                new ArrayByteSource(index.files().getFirst()), IndexWriter.createHeader(TestIndex.INSTANCE_ID));
+        List<byte[]> frames = new ArrayList<>(List.of(reader.readFrame()));
+        reader.extendSalt(getContentKey(frames));
+        while (!Arrays.equals(frames.getLast(), index.manifest().getSummary(0).toBytes())) {
+            frames.add(reader.readFrame());
         }
-        List<ShardNode> children = new ArrayList<>(node.children());
-        children.set(0, mapFirstLeaf(children.getFirst(), mapper));
-        return copyNode(node, node.maxId(), node.region(), 0, node.repeatedRow(), children);
+        return frames;
     }
 
-    private static ShardNode copyNode(
-            ShardNode node,
-            long maxId,
-            Region region,
-            int codeChecksum,
-            RepeatedRow repeatedRow,
-            List<ShardNode> children) {
-        return new ShardNode(
-                node.childIndex(),
-                node.firstRow(),
-                node.rowCount(),
-                node.minId(),
-                maxId,
-                region,
-                codeChecksum,
-                repeatedRow,
-                children);
+    private TestIndex writeFrames(List<byte[]> frames) throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        SectionWriter writer = new SectionWriter(file, IndexWriter.createHeader(TestIndex.INSTANCE_ID));
+        writer.writeFrame(frames.getFirst());
+        writer.extendSalt(getContentKey(frames));
+        for (byte[] frame : frames.subList(1, frames.size())) {
+            writer.writeFrame(frame);
+        }
+        return new TestIndex(single.manifest(), List.of(file.toByteArray()), single.subtrees());
+    }
+
+    private static long getContentKey(List<byte[]> frames) {
+        return Buffers.wrap(frames.getFirst()).getLong(2 * Integer.BYTES);
     }
 }

@@ -11,6 +11,8 @@ import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchTask;
@@ -61,7 +63,7 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
         for (List<Subtree> shardSubtrees : subtrees) {
             ByteArrayOutputStream file = new ByteArrayOutputStream();
             summaries.add(ShardSummary.fromBytes(
-                    ShardWriter.write(file, INSTANCE_ID, shardSubtrees).toBytes()));
+                    IndexWriter.write(file, INSTANCE_ID, shardSubtrees).toBytes()));
             files.add(file.toByteArray());
         }
         return new TestIndex(
@@ -82,8 +84,10 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
 
     public List<Shard> openShards(boolean residentCodes) throws IOException {
         List<Shard> shards = new ArrayList<>();
-        for (byte[] file : files) {
-            shards.add(Shard.open(new ArrayByteSource(file), INSTANCE_ID, residentCodes));
+        for (List<Subtree> shardSubtrees : subtrees) {
+            ByteArrayOutputStream file = new ByteArrayOutputStream();
+            ShardWriter.write(file, INSTANCE_ID, shardSubtrees);
+            shards.add(Shard.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, residentCodes));
         }
         return shards;
     }
@@ -91,9 +95,18 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
     public List<String> verifyShards() throws IOException {
         List<String> problems = new ArrayList<>();
         for (int shard = 0; shard < files.size(); shard++) {
-            problems.addAll(ShardVerifier.verify(manifest, shard, new ArrayByteSource(files.get(shard)), INSTANCE_ID));
+            RowFile rows = RowFile.open(
+                    new ArrayByteSource(writeRowFile(subtrees.get(shard))), INSTANCE_ID, manifest.getSummary(shard));
+            problems.addAll(
+                    ShardVerifier.verify(manifest, shard, new ArrayByteSource(files.get(shard)), INSTANCE_ID, rows));
         }
         return problems;
+    }
+
+    public static byte[] writeRowFile(List<Subtree> shardSubtrees) throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        RowFileWriter.write(file, INSTANCE_ID, shardSubtrees);
+        return file.toByteArray();
     }
 
     private static RowBlock selectRows(RowBlock rows, int[] treeNodeIds, int treeNodeId) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
@@ -101,6 +102,18 @@ public final class SimulatedCluster {
             logGroup.truncateLog(entryCount);
             committedState.restoreSnapshot(snapshot);
         };
+    }
+
+    /** Replaces each committed command, as if another release had written the log. All nodes must be stopped. */
+    public void rewriteLog(UnaryOperator<Command> rewriter) {
+        committedState.restoreSnapshot(new CatalogStateMachine().createSnapshot());
+        logGroup.rewriteLog((term, bytes) -> {
+            LogEntry entry = LogEntry.fromBytes(bytes);
+            byte[] rewritten =
+                    new LogEntry(entry.fencingTerm(), entry.leaderId(), rewriter.apply(entry.command())).toBytes();
+            committedState.applyCommand(term, rewritten);
+            return rewritten;
+        });
     }
 
     /** Returns the nodes that have not been retired. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -69,6 +70,14 @@ public final class LogGroup {
         committedEntries.subList(entryCount, committedEntries.size()).clear();
         results.keySet().removeIf(index -> index >= entryCount);
         snapshots.tailMap(entryCount, false).clear();
+    }
+
+    /** Replaces each committed command, in log order, with what {@code rewriter} returns for its term and bytes. All members must be stopped. */
+    public void rewriteLog(BiFunction<Long, byte[], byte[]> rewriter) {
+        List<Entry> entries = List.copyOf(committedEntries);
+        truncateLog(0);
+        entries.forEach(entry -> committedEntries.add(
+                new Entry(entry.term, rewriter.apply(entry.term, entry.command), entry.appender, entry.result)));
     }
 
     /** Starts the next epoch, as a forced recovery of the stopped members does. */

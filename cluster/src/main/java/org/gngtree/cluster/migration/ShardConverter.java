@@ -1,0 +1,103 @@
+package org.gngtree.cluster.migration;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.gngtree.cluster.build.publish.RowFilePlan;
+import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.TaskSlots;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Broadcast;
+import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.migration.ShardFileReader;
+import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Subtree;
+
+/** Converts a shard file of release 0.1.0 on a worker that holds it. Repeating a conversion writes the same bytes. */
+public final class ShardConverter {
+    private static final RpcMethod<Request, Blob> CONVERT = RpcMethod.define(
+            "migration.convert", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, Request.class, Blob.class);
+    private static final HedgePolicy STRAGGLER_POLICY =
+            new HedgePolicy(Duration.ofSeconds(5), 3, Duration.ofSeconds(30));
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final BlobTransfer transfer;
+    private final ManifestCache manifests;
+
+    public ShardConverter(NodeContext node, BlobStore store, BlobTransfer transfer, ManifestCache manifests) {
+        this.node = node;
+        this.store = store;
+        this.transfer = transfer;
+        this.manifests = manifests;
+    }
+
+    public void registerHandlers() {
+        node.rpc().registerHandler(CONVERT, this::convertShard);
+    }
+
+    /** Has {@code worker} convert a shard of the catalog at {@code revision}, and returns the index file that replaces it. */
+    static Blob requestConversion(NodeContext node, String worker, String shardName, long revision) {
+        return node.peers().callNode(worker, CONVERT, new Request(shardName, revision));
+    }
+
+    /**
+     * The index file inherits the shard's replicas, with this worker first. A replica that is down fetches it later or is
+     * replaced, as for any blob, so that its absence does not keep the version from answering.
+     */
+    private Blob convertShard(Request request) {
+        Catalog catalog = node.catalogClient().awaitRevision(request.revision());
+        Blob shard = catalog.requireBlob(request.shardName());
+        Blob index = TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> writeFiles(catalog, shard.name()))
+                .withReplicas(List.of(node.getName()));
+        List<String> replicas = Stream.concat(Stream.of(node.getName()), shard.replicas().stream())
+                .distinct()
+                .toList();
+        List<String> targets = replicas.stream()
+                .skip(1)
+                .filter(worker -> !node.catalogClient().isSilent(worker))
+                .toList();
+        Broadcast.callEach(node.scheduler(), STRAGGLER_POLICY, targets, target -> transfer.requestFetch(target, index));
+        return index.withReplicas(replicas);
+    }
+
+    private Blob writeFiles(Catalog catalog, String shardName) {
+        BuildKey key = catalog.getBuildKey(BlobNames.getOwnerId(shardName));
+        int shardIndex = BlobNames.getIndex(shardName);
+        Build.Specification specification = catalog.requireBuild(key.id()).specification();
+        Manifest manifest = manifests.getManifest(catalog, key.id()).manifest();
+        ShardSummary summary = manifest.getSummary(shardIndex);
+        long expectedBytes = BuildSizing.estimateIndexBytes(
+                specification.toTreeParameters(),
+                summary.getRowCount(),
+                manifest.getUpperTree().getDimension());
+        try (TemporaryFile file = store.createTemporaryFile(expectedBytes)) {
+            List<Subtree> subtrees = store.streamBlob(
+                    shardName,
+                    Scheduler.WorkClass.BACKGROUND,
+                    source -> ShardFileReader.readSubtrees(source, shardName, summary));
+            String indexName = key.getIndexName(shardIndex);
+            file.writeContents(
+                    Scheduler.WorkClass.BACKGROUND, output -> IndexWriter.write(output, indexName, subtrees));
+            Blob index = file.commitAs(indexName);
+            RowFilePlan.fromExecutionPlan(specification.plan()).storeRows(store, key.getRowsName(shardIndex), subtrees);
+            return index;
+        }
+    }
+
+    private record Request(String shardName, long revision) {}
+}

@@ -1,0 +1,112 @@
+package org.gngtree.cluster.migration;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ReplaceShard;
+import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Tasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the workers convert the shard files of release 0.1.0, those of each dataset's latest version first. Runs on the
+ * leader. The catalog is its only durable state: a {@link BlobKind#SHARD} blob is work that remains.
+ */
+public final class ShardMigration {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardMigration.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+    private final NodeContext node;
+    private final Leadership leadership;
+    private final Set<String> busyWorkers = ConcurrentHashMap.newKeySet();
+    private final Set<String> runningShardNames = ConcurrentHashMap.newKeySet();
+
+    public ShardMigration(NodeContext node, Leadership leadership) {
+        this.node = node;
+        this.leadership = leadership;
+    }
+
+    /** Makes each idle worker go through its shards. It skips those that another replica has taken. */
+    public void startConversions() {
+        listShardsByWorker(leadership.getCatalog()).forEach((worker, shardNames) -> {
+            if (busyWorkers.add(worker)) {
+                node.scheduler().startThread(() -> {
+                    Tasks.tryAction("Converting shards", () -> convertShards(worker, shardNames));
+                    busyWorkers.remove(worker);
+                });
+            }
+        });
+    }
+
+    private static Map<String, List<String>> listShardsByWorker(Catalog catalog) {
+        Set<Long> latestBuildIds = catalog.datasets().values().stream()
+                .filter(dataset -> !dataset.versions().isEmpty())
+                .map(dataset -> dataset.versions().getLast().buildId())
+                .collect(Collectors.toSet());
+        Map<String, List<String>> namesByWorker = new TreeMap<>();
+        catalog.blobs().values().stream()
+                .filter(blob -> BlobKind.SHARD.matchesName(blob.name()))
+                .sorted(Comparator.comparing(blob -> !latestBuildIds.contains(BlobNames.getOwnerId(blob.name()))))
+                .forEach(blob -> blob.replicas()
+                        .forEach(worker -> namesByWorker
+                                .computeIfAbsent(worker, _ -> new ArrayList<>())
+                                .add(blob.name())));
+        return namesByWorker;
+    }
+
+    private void convertShards(String worker, List<String> shardNames) {
+        int slotCount = leadership.getCatalog().requireMember(worker).taskSlotCount();
+        List<String> failures =
+                node.tasks().mapParallel(shardNames, slotCount, name -> tryConvertShard(worker, name)).stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+        if (!failures.isEmpty()) {
+            LOG.warn(
+                    "{} failed to convert {} shard files, which will be retried: {}",
+                    worker,
+                    failures.size(),
+                    failures.getFirst());
+            // The other replicas take these shards meanwhile.
+            node.tasks().sleep(RETRY_DELAY);
+        }
+    }
+
+    /** Returns the reason if the conversion was started and failed. */
+    private Optional<String> tryConvertShard(String worker, String shardName) {
+        if (!leadership.isCurrent() || leadership.isSilent(worker) || !runningShardNames.add(shardName)) {
+            return Optional.empty();
+        }
+        try {
+            Catalog catalog = leadership.getCatalog();
+            if (catalog.blobs().containsKey(shardName) && reportsFile(worker, shardName)) {
+                leadership.commitCommand(new ReplaceShard(
+                        ShardConverter.requestConversion(node, worker, shardName, catalog.revision())));
+            }
+            return Optional.empty();
+        } catch (ApiException error) {
+            return Optional.of(shardName + ": " + error.getMessage());
+        } finally {
+            runningShardNames.remove(shardName);
+        }
+    }
+
+    private boolean reportsFile(String worker, String name) {
+        return leadership
+                .findHeartbeat(worker)
+                .filter(heartbeat -> !heartbeat.missingBlobs().contains(name))
+                .isPresent();
+    }
+}

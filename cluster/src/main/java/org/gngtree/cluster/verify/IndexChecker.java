@@ -1,0 +1,87 @@
+package org.gngtree.cluster.verify;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.build.workspace.TaskSlots;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rows.InputRows;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowReader;
+import org.gngtree.core.shard.IndexNode;
+import org.gngtree.core.shard.IndexSubtree;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardVerifier;
+
+/** Runs the {@link ShardVerifier} on an index file of this worker, with the rows of its row file or else of the input. */
+record IndexChecker(NodeContext node, BlobStore store, InputRows inputRows) {
+    /** Returns the problems of the index file {@code name}, or throws if only this replica is damaged. */
+    List<String> checkIndex(Manifest manifest, BuildKey key, String name) {
+        List<String> problems =
+                TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> findProblems(manifest, key, name));
+        if (!problems.isEmpty()
+                && !store.checkBlob(
+                        node.catalogClient().lookUp(catalog -> catalog.requireBlob(name)),
+                        Scheduler.WorkClass.BACKGROUND)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " on " + node.getName() + " is damaged");
+        }
+        return problems;
+    }
+
+    /** Reads all rows first, because a unit of work must not wait for the network. */
+    private List<String> findProblems(Manifest manifest, BuildKey key, String name) {
+        int shardIndex = BlobNames.getIndex(name);
+        Map<Integer, RowBlock> rows;
+        try {
+            rows = readRows(key, shardIndex);
+        } catch (ApiException error) {
+            if (error.getCode() != ErrorCode.NOT_FOUND) {
+                throw error;
+            }
+            return List.of("shard " + shardIndex + ": " + error.getMessage());
+        }
+        RowReader reader = (firstRow, _) -> Objects.requireNonNull(rows.get(firstRow));
+        return store.streamBlob(
+                name,
+                Scheduler.WorkClass.BACKGROUND,
+                source -> ShardVerifier.verify(manifest, shardIndex, source, name, reader));
+    }
+
+    /** Returns the rows of each subtree by its first row index. */
+    private Map<Integer, RowBlock> readRows(BuildKey key, int shardIndex) {
+        String indexName = key.getIndexName(shardIndex);
+        String rowsName = key.getRowsName(shardIndex);
+        ShardIndex index = store.streamBlob(
+                indexName, Scheduler.WorkClass.BACKGROUND, source -> ShardIndex.open(source, indexName));
+        Map<Integer, long[]> ids = new TreeMap<>();
+        for (IndexSubtree subtree : index.getSubtrees()) {
+            IndexNode root = subtree.getRoot();
+            ids.put(root.firstRow(), index.getIds(root.firstRow(), root.rowCount()));
+        }
+        Map<Integer, RowBlock> rows = new TreeMap<>();
+        if (store.listIntactNames().contains(rowsName)) {
+            Tasks.tryAction(
+                    "Reading " + rowsName,
+                    () -> store.streamBlob(rowsName, Scheduler.WorkClass.BACKGROUND, source -> {
+                        RowFile file = RowFile.open(source, rowsName, index.getSummary());
+                        for (Map.Entry<Integer, long[]> subtree : ids.entrySet()) {
+                            rows.put(subtree.getKey(), file.readRows(subtree.getKey(), subtree.getValue()));
+                        }
+                        return true;
+                    }));
+        }
+        ids.forEach((firstRow, subtreeIds) -> rows.computeIfAbsent(firstRow, _ -> inputRows.readRows(key, subtreeIds)));
+        return rows;
+    }
+}

@@ -1,0 +1,84 @@
+package org.gngtree.core.local;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.FileByteSource;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowFileWriter;
+import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Subtree;
+
+/** The two files of one shard of a local index. The row file is the only copy of the rows, so both are required. */
+record LocalShard(Path directory, int shardIndex) {
+    /** Writes both files, replacing any others, and forces their contents to disk. */
+    ShardSummary writeFiles(List<Subtree> subtrees) throws IOException {
+        writeDurably(LocalIndex.getRowFilePath(directory, shardIndex), output -> {
+            RowFileWriter.write(output, LocalIndex.INSTANCE_ID, subtrees);
+            return true;
+        });
+        return writeDurably(
+                LocalIndex.getIndexPath(directory, shardIndex),
+                output -> IndexWriter.write(output, LocalIndex.INSTANCE_ID, subtrees));
+    }
+
+    ShardIndex readIndex(ShardSummary expected) throws IOException {
+        return readFile(LocalIndex.getIndexPath(directory, shardIndex), source -> {
+            ShardIndex index = ShardIndex.open(source, LocalIndex.INSTANCE_ID);
+            if (!index.getSummary().hasSameSubtrees(expected)) {
+                throw new CorruptDataException("the file's summary differs from the manifest's");
+            }
+            return index;
+        });
+    }
+
+    RowFile openRowFile(ShardSummary expected) throws IOException {
+        return nameDamagedFile(LocalIndex.getRowFilePath(directory, shardIndex), path -> {
+            ByteSource source = FileByteSource.open(path);
+            try {
+                return RowFile.open(source, LocalIndex.INSTANCE_ID, expected);
+            } catch (IOException exception) {
+                source.close();
+                throw exception;
+            }
+        });
+    }
+
+    static <R> R readFile(Path file, TaskPool.Task<ByteSource, R> reader) throws IOException {
+        return nameDamagedFile(file, path -> {
+            try (ByteSource source = FileByteSource.open(path)) {
+                return reader.apply(source);
+            }
+        });
+    }
+
+    /** Runs {@code reader}, and adds {@code file} to the message of a {@link CorruptDataException}. */
+    static <R> R nameDamagedFile(Path file, TaskPool.Task<Path, R> reader) throws IOException {
+        try {
+            return reader.apply(file);
+        } catch (CorruptDataException exception) {
+            throw new CorruptDataException(file + ": " + exception.getMessage());
+        }
+    }
+
+    private static <R> R writeDurably(Path file, TaskPool.Task<OutputStream, R> writer) throws IOException {
+        Files.deleteIfExists(file);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
+            R result = writer.apply(output);
+            output.flush();
+            channel.force(true);
+            return result;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package org.gngtree.core.local;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.search.BatchSearch;
+import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.IndexTask;
+import org.gngtree.core.search.Query;
+import org.gngtree.core.search.RowRequest;
+import org.gngtree.core.search.RowStore;
+import org.gngtree.core.search.ShardRouter;
+import org.gngtree.core.shard.Manifest;
+import org.gngtree.core.shard.ShardIndex;
+
+/**
+ * The open shards of a local index. Index files are resident as far as they fit in the memory budget; each of the others
+ * is read for every query that needs it. Thread-safe.
+ */
+final class LocalShards implements Closeable {
+    private final Path directory;
+    private final Manifest manifest;
+    private final ShardRouter router;
+    private final List<RowFile> rowFiles = new ArrayList<>();
+    private final Map<Integer, ShardIndex> residentIndexes = new HashMap<>();
+    /** Limits the index files that queries have read at once to half of the memory budget. */
+    private final Semaphore readPermits;
+
+    LocalShards(Path directory, Manifest manifest, ShardRouter router, long memoryBytes) throws IOException {
+        this.directory = directory;
+        this.manifest = manifest;
+        this.router = router;
+        long freeBytes = memoryBytes;
+        long maxIndexBytes = 1;
+        try {
+            for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
+                long indexBytes = ShardIndex.estimateMemoryBytes(Files.size(LocalIndex.getIndexPath(directory, shard)));
+                maxIndexBytes = Math.max(maxIndexBytes, indexBytes);
+                if (indexBytes <= freeBytes) {
+                    ShardIndex index = readIndex(shard);
+                    residentIndexes.put(shard, index);
+                    freeBytes -= index.getMemoryBytes();
+                }
+                rowFiles.add(new LocalShard(directory, shard).openRowFile(manifest.getSummary(shard)));
+            }
+        } catch (IOException exception) {
+            close();
+            throw exception;
+        }
+        readPermits = new Semaphore(Math.clamp(memoryBytes / 2 / maxIndexBytes, 1, Integer.MAX_VALUE));
+    }
+
+    boolean areAllResident() {
+        return residentIndexes.size() == rowFiles.size();
+    }
+
+    /** Searches the resident ones of {@code shards} together, and then the others in turn, as far as the bound leaves them. */
+    Hits searchShards(BitSet shards, Query query, double bound) throws IOException {
+        SortedMap<Integer, ShardIndex> resident = new TreeMap<>();
+        shards.stream()
+                .filter(residentIndexes::containsKey)
+                .forEach(shard -> resident.put(shard, residentIndexes.get(shard)));
+        Hits hits = searchIndexes(resident, query, bound);
+        BitSet remaining = (BitSet) shards.clone();
+        resident.keySet().forEach(remaining::clear);
+        for (int shard = remaining.nextSetBit(0); shard >= 0; shard = remaining.nextSetBit(shard + 1)) {
+            double previousBound = Math.min(bound, hits.getBound(query));
+            readPermits.acquireUninterruptibly();
+            try {
+                hits = Hits.merge(
+                        query,
+                        List.of(
+                                hits,
+                                searchIndexes(new TreeMap<>(Map.of(shard, readIndex(shard))), query, previousBound)));
+            } finally {
+                readPermits.release();
+            }
+            if (hits.getBound(query) < previousBound) {
+                remaining.and(router.selectShards(query, hits.getBound(query)));
+            }
+        }
+        return hits;
+    }
+
+    private Hits searchIndexes(SortedMap<Integer, ShardIndex> indexes, Query query, double bound) throws IOException {
+        BitSet shards = new BitSet();
+        IdentityHashMap<ShardIndex, Integer> shardsByIndex = new IdentityHashMap<>();
+        indexes.forEach((shard, index) -> {
+            shards.set(shard);
+            shardsByIndex.put(index, shard);
+        });
+        RowStore store = requests -> {
+            List<double[]> measurements = new ArrayList<>();
+            for (RowRequest request : requests) {
+                int shard = Objects.requireNonNull(shardsByIndex.get(request.shard()));
+                measurements.add(LocalShard.nameDamagedFile(
+                        LocalIndex.getRowFilePath(directory, shard),
+                        _ -> rowFiles.get(shard).measureRows(request)));
+            }
+            return measurements;
+        };
+        IndexTask task =
+                IndexTask.create(List.copyOf(indexes.values()), query, bound).withRouter(router, shards);
+        return Objects.requireNonNull(
+                BatchSearch.run(List.of(task), store).getFirst().hits());
+    }
+
+    private ShardIndex readIndex(int shard) throws IOException {
+        return new LocalShard(directory, shard).readIndex(manifest.getSummary(shard));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (RowFile file : rowFiles) {
+            file.close();
+        }
+    }
+}
