@@ -31,7 +31,9 @@ record MemberState(
         DAMAGED,
         /** The disk may be an old copy. */
         UNVERIFIED,
-        /** The member has caught up, has a {@link RecoveryPermit}, or awaits the first entry of a new group. */
+        /** The log is empty because the member awaits the first entry of a new group. The disk may be an old copy. */
+        BOOTSTRAPPING,
+        /** The member has caught up, or has a {@link RecoveryPermit}. */
         VERIFIED
     }
 }

@@ -158,11 +158,14 @@ final class MemberStorage {
         if (!position.equals(LogPosition.EMPTY)) {
             Files.deleteIfExists(layout.getBootstrapMarkerFile());
         }
-        boolean verified = RecoveryPermit.consumePermit(layout) || Files.exists(layout.getBootstrapMarkerFile());
+        boolean hasPermit = RecoveryPermit.consumePermit(layout);
         if (Files.exists(layout.getDamageMarkerFile())) {
             return Integrity.DAMAGED;
         }
-        return verified ? Integrity.VERIFIED : Integrity.UNVERIFIED;
+        if (Files.exists(layout.getBootstrapMarkerFile())) {
+            return Integrity.BOOTSTRAPPING;
+        }
+        return hasPermit ? Integrity.VERIFIED : Integrity.UNVERIFIED;
     }
 
     /** Returns {@code logTerm} if the stored term is missing or implausible. The poll restores the actual term. */

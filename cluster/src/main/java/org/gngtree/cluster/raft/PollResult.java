@@ -146,7 +146,7 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
     private boolean hasLostEntries(MemberState state) {
         return state.integrity() == Integrity.DAMAGED
                 || isSuperseded(state)
-                || (state.position().equals(LogPosition.EMPTY) && state.integrity() != Integrity.VERIFIED)
+                || (state.position().equals(LogPosition.EMPTY) && state.integrity() == Integrity.UNVERIFIED)
                 || (hasSoleVoter(state)
                         && hasSoleVoter(getBestState())
                         && state.position().isBefore(getBestState().position()));
