@@ -26,21 +26,23 @@ None of the rejected options was built; they were rejected from the Ratis source
 
 Every start is treated as a start from an old copy.
 
-1. **Repair** (`StorageScan`, `MemberStorage`). Keep the latest intact snapshot and the entries that continue it. A torn
-   last record is dropped; other damage is first copied to `raft/backup`. A damaged disk is now just an old copy. The
-   only member of a group refuses to start instead, as nobody can supply the rest.
+1. **Repair** (`StorageScan`, `MemberStorage`). Keep the latest intact snapshot and the entries that continue it, and write
+   them to new files. A torn last record is dropped; other damage is first copied to `raft/backup`, and a marker file
+   records it until the member has caught up. The only member of a group refuses to start instead.
 2. **Poll** (`PeerPoller`, `PollResult`). With the Raft port closed, ask all members over the node transport for their
-   term, last log position and configuration. Continue with replies from a majority plus one of the voters, itself
-   included, and at most all of them: 1 of 1, 3 of 3, 4 of 5. Each empty log beyond the first requires one more reply,
-   so the first start of a cluster requires all members.
+   term, last log position, configuration and applied history. Continue if all of these hold:
+   - A majority plus one of the best log's voters replied, and at most all: 3 of 3, 4 of 5. Each empty or damaged log
+     beyond the first requires one more reply, and such logs are no majority.
+   - All configured members replied, if every log is empty or the best log has a sole voter that has not caught up.
+   - No two applied histories conflict, and no term belongs to a later epoch than the best log.
 3. **Fence** (`MemberStarter`). If a voter did not reply, poll again and make the members that reply move to the highest
    term plus two first. This costs one election, and happens only in groups above three.
 4. **Adopt.** Store the highest term, with the vote in it used up. The highest log position is the *vote floor*.
 5. **Start Ratis behind `MessageGate`.** Until its own log reaches the floor, the member is no candidate and refuses
    candidates below the floor. It accepts entries at once. `isVoting` becomes true at the floor.
 
-Polls continue once a second. They lower a floor whose entry was lost before its commit, and announce the member's
-addresses, so a replacement at a new address is found. The leader adds a running coordinator that is not in the group.
+Polls continue once a second. If the entry at the floor was lost before its commit, steps 2 and 3 determine the floor
+again. Polls also announce the member's addresses, so a replacement at a new address is found. The leader adds a running coordinator that is not in the group.
 
 ### Safety argument
 
@@ -63,11 +65,15 @@ Let C be the starting member, and let at most one disk be stale.
   pre-vote adopt the candidate's term. So B's term is at most one above that of a majority, and thus of the poll. After
   the fence, the polled members refuse B's term, and the logs that they report include all that they acknowledged in it.
 - **Durability.** Ratis fsyncs file contents but no directory and no received snapshot. `DirectorySynchronizer` and
-  `StateMachineAdapter` do that before the vote or the acknowledgement leaves. Each start fsyncs all files, since a
-  crashed process may have left entries in the page cache only.
+  `StateMachineAdapter` do that before the vote or the acknowledgement leaves. Each start writes all files again, since a
+  crashed process may have left entries in the page cache only, where a failed fsync has marked them clean.
+- **Configurations.** A change commits in the old voters too, so a poll of two or more voters finds it on an intact disk.
+  A sole voter has no such witness, hence the poll of all configured members.
 
-Two stale disks are outside the guarantee: once enough members reply, the highest log wins, whatever it lacks. Two
-processes with the same name are outside it too.
+Two old copies are outside the guarantee, as are two processes with the same name. `AppliedHistory` limits the harm: each
+member records the index range and the leader process of the last 256 terms that it applied. It refuses to start beside a
+member whose ranges contradict its own, and exits if a poll, an entry or a snapshot does. The record is fsynced once a
+second, so a power loss can hide the last second. A directory of 0.1.0 has no record until its first start.
 
 ### Forced recovery
 
@@ -75,6 +81,58 @@ processes with the same name are outside it too.
 keep increasing, so fencing by term still works. The gate refuses messages of other epochs. A member that finds a log of
 a later epoch discards its own, which may hold conflicting committed entries, and is added again; if it is running, it
 exits first. Each member gets different epochs, so recoveries on two members resolve to one log.
+
+The recovered member must lead alone once, but a copy of its directory must not.
+
+| Option | Result |
+|---|---|
+| Always wait for all configured members | Safe, but the catalog stays down until the lost machines are replaced. |
+| A plain marker file | A backup taken right after the recovery includes it. |
+| `--force-recovery` keeps running | Changes a documented command, and invites the flag in a service unit. |
+| **A permit that names the inode and change time of the term file** | Chosen. A file copy is invalid. A block-level image taken before the first start stays valid, and is left to `AppliedHistory`. |
+
+## Defects of release 0.1.0
+
+An independent check found the first three, which the prose argument had missed. Each test failed on the release.
+
+| Defect | Correction | Test |
+|---|---|---|
+| An old copy that names itself the sole voter satisfied its own poll | It waits for all configured members | `StaleQuorumTest.copyOfSoleVoter…`, `copyAfterForcedRecovery…` |
+| The required reply count was capped at all voters, so an erased majority passed | Such a poll is never sufficient | `erasedOrDamagedMajority…` |
+| Later polls lowered the floor without the fence | One procedure sets and lowers it | `voteFloorIsNotLowered…` |
+| A restarted member let a leader truncate entries that it had applied | `AppliedHistory` | `intactMemberStops…`, `MessageGateTest` |
+| Segments were fsynced in place after a failed fsync | They are written again | `MemberStorageTest`, which emulates the eviction; no real device failed |
+
+A (term, index) pair cannot identify a history, because old copies elect leaders of the same terms again. A hash chain would
+need a new snapshot format. Commands already carry the random client id of their leader's process, so ranges need neither.
+
+## Exhaustive model
+
+`RejoinModel` searches breadth first, with exact state keys and a symmetry reduction. `PollResult`, `AppliedRange` and
+`Epochs` are the production classes. Raft, the gate and the call order of `MemberStarter` are restated. It checks that no
+leader lacks a committed entry, that no member replaces an applied one, and that crashes alone never make a poll of all
+members insufficient.
+
+It omits snapshots, polls whose replies have different ages, a second forced recovery, outdated copies of `cluster.json`,
+the leader ids of ranges, and liveness.
+
+The first corrections passed all scenario tests. The model then found four more ways to lose an entry:
+
+| Trace | Steps | Correction |
+|---|---|---|
+| "Empty with a term" was taken for a member of a new group, but a fence gives an erased disk a term | 11 | A bootstrap marker file |
+| Of two erased members of five, one received a first entry and no longer counted as erased | 13 | The damage marker covers erased voters |
+| A copy with the bootstrap marker counted as a caught-up sole voter | 18 | `BOOTSTRAPPING` is its own value |
+| A member with the term of a new epoch lowered its floor to a log of the old one | 25 | A term needs a log of its epoch |
+
+The third trace was first blamed on the joint configuration that leads to a sole voter. Extending the sole-voter rule to it
+did not remove the trace, but was kept. One needless stop remains: a sole
+voter sends an entry to the member that it is adding and crashes before its own flush. That state equals an old copy.
+
+Bounds are members, initial voters (0 for a new group), kind of disk faults, and the maximum commands, elections, fences,
+restarts, disk faults, membership changes and forced recoveries. Counts are measured.
+
+COUNTS
 
 ## Further Ratis traps
 

@@ -148,7 +148,6 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                 || isSuperseded(state)
                 || (state.position().equals(LogPosition.EMPTY) && state.integrity() == Integrity.UNVERIFIED)
                 || (hasSoleVoter(state)
-                        && hasSoleVoter(getBestState())
                         && state.position().isBefore(getBestState().position()));
     }
 
