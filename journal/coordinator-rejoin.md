@@ -116,13 +116,14 @@ members insufficient.
 It omits snapshots, polls whose replies have different ages, a second forced recovery, outdated copies of `cluster.json`,
 the leader ids of ranges, and liveness.
 
-The first corrections passed all scenario tests. The model then found four more ways to lose an entry:
+The first corrections passed all scenario tests. The model then found five more ways to lose an entry:
 
 | Trace | Steps | Correction |
 |---|---|---|
 | "Empty with a term" was taken for a member of a new group, but a fence gives an erased disk a term | 11 | A bootstrap marker file |
 | Of two erased members of five, one received a first entry and no longer counted as erased | 13 | The damage marker covers erased voters |
 | A copy with the bootstrap marker counted as a caught-up sole voter | 18 | `BOOTSTRAPPING` is its own value |
+| A sole voter lost an unflushed joint configuration, and discarded its log beside an old copy | 21 | Such a log counts as lost |
 | A member with the term of a new epoch lowered its floor to a log of the old one | 25 | A term needs a log of its epoch |
 
 The third trace was first blamed on the joint configuration that leads to a sole voter. Extending the sole-voter rule to it
@@ -132,7 +133,33 @@ voter sends an entry to the member that it is adding and crashes before its own 
 Bounds are members, initial voters (0 for a new group), kind of disk faults, and the maximum commands, elections, fences,
 restarts, disk faults, membership changes and forced recoveries. Counts are measured.
 
-COUNTS
+| Rules of 0.1.0 | Bounds | States until the violation |
+|---|---|---|
+| Old copy of a sole voter | `3 1 TOLERATED 0 1 0 0 1 1 0` | 552 |
+| Two of three erased | `3 3 DETECTABLE 1 1 0 1 1 0 0` | 2,535 |
+| Three of five erased | `5 5 DETECTABLE 1 1 0 0 1 0 0` | 9,652 |
+| Lowered floor | `5 5 TOLERATED 1 1 1 0 1 0 0` | 39,138 |
+| Applied entry replaced | `2 1 UNRESTRICTED 1 2 0 0 1 1 0` | 1,961 |
+
+| Current rules, large bounds | States, none with a violation |
+|---|---|
+| `3 1 TOLERATED 0 1 0 1 2 2 0` | 1,338,282 |
+| `3 1 UNRESTRICTED 0 1 0 0 2 1 0` | 298,191 |
+| `3 3 TOLERATED 0 1 0 1 1 1 1` | 294,350 |
+| `3 3 TOLERATED 0 1 0 1 1 3 0` | 1,247,313 |
+| `3 3 TOLERATED 0 2 0 0 1 2 1` | 2,456,885 |
+| `3 3 TOLERATED 1 2 0 2 2 0 0` | 593,096 |
+| `3 3 UNRESTRICTED 1 1 0 0 3 0 0` | 108,160 |
+| `4 3 TOLERATED 0 1 1 0 1 1 0` | 175,788 |
+| `5 0 TOLERATED 0 1 1 0 1 0 0` | 10,345 |
+| `5 5 DETECTABLE 0 2 1 0 1 0 0` | 373,493 |
+| `5 5 DETECTABLE 1 1 1 0 1 0 0` | 213,918 |
+| `5 5 TOLERATED 0 1 0 0 1 1 0` | 159,197 |
+| `5 5 TOLERATED 1 1 1 1 1 0 0` | 1,250,442 |
+| `5 5 TOLERATED 1 1 2 0 1 0 0` | 501,634 |
+
+Bounds that cannot reach a sole voter were not repeated after the last correction, which concerns only that case. Growth
+from three to five members was never explored to its end.
 
 ## Further Ratis traps
 

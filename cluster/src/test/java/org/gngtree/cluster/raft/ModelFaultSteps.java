@@ -1,0 +1,107 @@
+package org.gngtree.cluster.raft;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.gngtree.cluster.raft.ModelLog.Entry;
+import org.gngtree.cluster.raft.ModelMember.Role;
+import org.gngtree.cluster.raft.ModelScenario.DiskFaults;
+import org.gngtree.cluster.raft.ModelState.Event;
+
+/** The crashes, disk faults and operator actions of {@link RejoinModel}. */
+record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelState> successors) {
+    void addSteps(int index) {
+        if (scenario.allowsEvent(state, Event.RESTART)) {
+            restartMember(index);
+        }
+        if (scenario.allowsEvent(state, Event.DISK_FAULT)) {
+            if (scenario.diskFaults() == DiskFaults.DETECTABLE) {
+                destroyOtherDisks(index);
+            } else if (scenario.diskFaults() == DiskFaults.UNRESTRICTED || isDiskFaultTolerated(index)) {
+                restoreDisk(index);
+            }
+        }
+        if (scenario.allowsEvent(state, Event.FORCED_RECOVERY) && state.members[index].log.getSize() > 0) {
+            ModelState next = state.beginStep(Event.FORCED_RECOVERY, index);
+            ModelMember member = next.editMember(index);
+            member.restartProcess();
+            member.term = Epochs.getRecoveryTerm(member.term, 0, state.members.length);
+            member.log = member.log.appendEntry(new Entry(member.term, 1 << index, 0));
+            member.damaged = false;
+            member.hasPermit = true;
+            successors.accept(next);
+        }
+    }
+
+    private void restartMember(int index) {
+        ModelMember member = state.members[index];
+        // A leader sends and reports uncommitted entries before it has flushed them.
+        int flushedCount = member.role == Role.LEADER && member.commitCount < member.log.getSize()
+                ? member.log.getSize() - 1
+                : member.log.getSize();
+        for (int size = flushedCount; size <= member.log.getSize(); size++) {
+            ModelState next = state.beginStep(Event.RESTART, index);
+            ModelMember restarted = next.editMember(index);
+            restarted.log = member.log.getPrefix(size);
+            restarted.hasBootstrapMarker |= size == 0 && member.role == Role.LEADER;
+            // A member that is being added may hold the entry that its sole voter has lost.
+            restarted.stale |=
+                    size < member.log.getSize() && restarted.log.getLastEntry().voters() == 1 << index;
+            restarted.restartProcess();
+            successors.accept(next);
+        }
+    }
+
+    private boolean isDiskFaultTolerated(int index) {
+        Entry configuration = state.committedLog.getLastEntry();
+        return configuration.voters() != 1 << index
+                && Arrays.stream(state.members).noneMatch(member -> member.stale && member != state.members[index]);
+    }
+
+    /** The empty prefix is an erased disk or, with the bootstrap marker, the earliest copy. */
+    private void restoreDisk(int index) {
+        ModelState earliest = state.beginStep(Event.DISK_FAULT, index);
+        replaceDisk(earliest.editMember(index), ModelLog.EMPTY, false);
+        earliest.members[index].hasBootstrapMarker = true;
+        successors.accept(earliest);
+        for (ModelLog log : List.of(state.members[index].log, state.members[index].formerLog)) {
+            for (int size = 0; size <= log.getSize(); size++) {
+                for (boolean damaged : List.of(false, true)) {
+                    ModelState next = state.beginStep(Event.DISK_FAULT, index);
+                    replaceDisk(next.editMember(index), log.getPrefix(size), damaged);
+                    successors.accept(next);
+                }
+            }
+        }
+    }
+
+    /** Erases each subset of the other disks, or damages the last entry on each of them. */
+    private void destroyOtherDisks(int survivor) {
+        int others = state.members[survivor].log.getSize() == 0 ? 0 : state.configuredMembers & ~(1 << survivor);
+        for (int subset = others; subset != 0; subset = (subset - 1) & others) {
+            for (boolean damaged : List.of(false, true)) {
+                ModelState next = state.beginStep(Event.DISK_FAULT, survivor);
+                for (int index = 0; index < state.members.length; index++) {
+                    if ((subset >> index & 1) != 0) {
+                        ModelLog log = state.members[index].log;
+                        replaceDisk(
+                                next.editMember(index),
+                                log.getPrefix(damaged ? Math.max(0, log.getSize() - 1) : 0),
+                                damaged);
+                    }
+                }
+                successors.accept(next);
+            }
+        }
+    }
+
+    private static void replaceDisk(ModelMember member, ModelLog log, boolean damaged) {
+        member.log = log;
+        member.term = log.getLastEntry().term();
+        member.appliedCount = 0;
+        member.damaged = damaged;
+        member.hasBootstrapMarker = false;
+        member.stale = true;
+        member.restartProcess();
+    }
+}

@@ -1,0 +1,187 @@
+package org.gngtree.cluster.raft;
+
+import java.util.function.Consumer;
+import org.gngtree.cluster.raft.ModelLog.Entry;
+import org.gngtree.cluster.raft.ModelMember.Role;
+import org.gngtree.cluster.raft.ModelScenario.DiskFaults;
+import org.gngtree.cluster.raft.ModelState.Event;
+
+/**
+ * The steps of Ratis behind the {@link MessageGate}: pre-vote, election, replication and joint consensus. A vote or an
+ * acknowledgement reaches its receiver at once and stays there, also if the sender's disk then forgets it.
+ */
+record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState state, Consumer<ModelState> successors) {
+    void addSteps(int index) {
+        ModelMember member = state.members[index];
+        if (member.role == Role.LEADER) {
+            appendEntries(index);
+            for (int follower = 0; follower < state.members.length; follower++) {
+                if (follower != index && state.members[follower].acceptsTerm(member.term)) {
+                    replicateEntry(index, follower);
+                }
+            }
+        } else if (member.isCaughtUp() && scenario.allowsEvent(state, Event.ELECTION)) {
+            startElection(index);
+        }
+        if (member.role == Role.CANDIDATE) {
+            collectVotes(index);
+        }
+    }
+
+    private Entry getConfiguration(ModelMember member) {
+        return member.log.getSize() == 0 ? new Entry(0, state.configuredMembers, 0) : member.log.getLastEntry();
+    }
+
+    /** Each quorum that can grant the pre-vote, and thereby adopts the candidate's term, gives one successor. */
+    private void startElection(int index) {
+        ModelMember member = state.members[index];
+        Entry configuration = getConfiguration(member);
+        int supporters = 0;
+        for (int voter = 0; voter < state.members.length; voter++) {
+            supporters |= state.members[voter].acceptsCandidate(member) ? 1 << voter : 0;
+        }
+        supporters &= configuration.voters() | configuration.previousVoters();
+        for (int quorum = supporters; quorum != 0; quorum = (quorum - 1) & supporters) {
+            if ((quorum >> index & 1) == 0 || !configuration.isQuorum(quorum)) {
+                continue;
+            }
+            ModelState next = state.beginStep(Event.ELECTION, index);
+            for (int voter = 0; voter < state.members.length; voter++) {
+                if ((quorum >> voter & 1) != 0) {
+                    next.editMember(voter).raiseTerm(member.term);
+                }
+            }
+            ModelMember candidate = next.editMember(index);
+            candidate.term++;
+            candidate.setRole(Role.CANDIDATE);
+            candidate.votes = 1 << index;
+            successors.accept(next);
+        }
+    }
+
+    private void collectVotes(int index) {
+        ModelMember candidate = state.members[index];
+        for (int voter = 0; voter < state.members.length; voter++) {
+            if (state.members[voter].term < candidate.term && state.members[voter].acceptsCandidate(candidate)) {
+                ModelState next = state.beginStep("VOTE", voter);
+                next.editMember(voter).raiseTerm(candidate.term);
+                next.editMember(index).votes |= 1 << voter;
+                successors.accept(next);
+            }
+        }
+        Entry configuration = getConfiguration(candidate);
+        if (configuration.isQuorum(candidate.votes)) {
+            ModelState next = state.beginStep("LEAD", index);
+            checkLeaderCompleteness(next, candidate);
+            next.editMember(index).setRole(Role.LEADER);
+            appendEntry(next, index, configuration.voters(), configuration.previousVoters());
+        }
+    }
+
+    private void appendEntries(int index) {
+        ModelMember leader = state.members[index];
+        Entry last = leader.log.getLastEntry();
+        if (leader.commitCount > 0 && scenario.allowsEvent(state, Event.COMMAND)) {
+            appendEntry(state.beginStep(Event.COMMAND, index), index, last.voters(), last.previousVoters());
+        }
+        if (leader.commitCount < leader.log.getSize()) {
+            return;
+        }
+        if (last.previousVoters() != 0) {
+            appendEntry(state.beginStep("END_JOINT_CONFIGURATION", index), index, last.voters(), 0);
+        } else if (scenario.allowsEvent(state, Event.MEMBERSHIP_CHANGE)) {
+            for (int other = 0; other < state.members.length; other++) {
+                int voters = last.voters() ^ (1 << other);
+                if (((voters & last.voters()) >> index & 1) != 0
+                        && (voters < last.voters() || state.members[other].acceptsTerm(leader.term))) {
+                    appendEntry(state.beginStep(Event.MEMBERSHIP_CHANGE, other), index, voters, last.voters());
+                }
+            }
+        }
+    }
+
+    private void appendEntry(ModelState next, int index, int voters, int previousVoters) {
+        ModelMember leader = next.editMember(index);
+        leader.log = leader.log.appendEntry(new Entry(leader.term, voters, previousVoters));
+        leader.hasBootstrapMarker = false;
+        acknowledgeEntries(next, index, index, leader.log.getSize());
+    }
+
+    private void replicateEntry(int leaderIndex, int followerIndex) {
+        ModelMember leader = state.members[leaderIndex];
+        ModelState next = state.beginStep("REPLICATE", followerIndex);
+        ModelMember follower = next.editMember(followerIndex);
+        follower.term = leader.term;
+        follower.setRole(Role.FOLLOWER);
+        int sharedCount = leader.log.countSharedEntries(follower.log);
+        if (sharedCount < leader.log.getSize()) {
+            Entry entry = leader.log.entries().get(sharedCount);
+            if (sharedCount < follower.appliedCount) {
+                // Ratis never replaces an entry by one of the same term.
+                if (entry.term() == follower.log.entries().get(sharedCount).term()
+                        || rules.refusesEntry(
+                                follower.toMemberState(), AppliedRange.fromPosition(entry.term(), sharedCount))) {
+                    return;
+                }
+                next.violation = RejoinModel.REPLACED_ENTRY;
+            }
+            if (sharedCount < follower.log.getSize()) {
+                follower.formerLog = follower.log;
+            }
+            follower.log = leader.log.getPrefix(++sharedCount);
+            follower.hasBootstrapMarker = false;
+            follower.finishCatchUp();
+        }
+        applyEntries(follower, Math.min(sharedCount, leader.commitCount));
+        acknowledgeEntries(next, leaderIndex, followerIndex, sharedCount);
+    }
+
+    private void acknowledgeEntries(ModelState next, int leaderIndex, int memberIndex, int entryCount) {
+        ModelMember leader = next.editMember(leaderIndex);
+        leader.addAcknowledgement(memberIndex, entryCount);
+        for (int count = leader.log.getSize(); count > leader.commitCount; count--) {
+            if (leader.log.entries().get(count - 1).term() == leader.term
+                    && leader.log.getLastEntry().isQuorum(leader.getAcknowledgingMembers(count - 1))) {
+                leader.acknowledgements >>>= Byte.SIZE * (count - leader.commitCount);
+                leader.commitCount = count;
+                applyEntries(leader, count);
+                recordCommit(next, leader.log.getPrefix(count));
+            }
+        }
+        successors.accept(next);
+    }
+
+    /** Otherwise no member records applied entries, so safety is shown without the {@link AppliedHistory}. */
+    private void applyEntries(ModelMember member, int count) {
+        if (scenario.diskFaults() == DiskFaults.UNRESTRICTED) {
+            member.appliedCount = Math.max(member.appliedCount, count);
+        }
+    }
+
+    private void checkLeaderCompleteness(ModelState next, ModelMember leader) {
+        long commitTerm = next.committedLog.getLastEntry().term();
+        if (Epochs.getEpoch(leader.term) == Epochs.getEpoch(commitTerm)
+                && leader.term >= commitTerm
+                && leader.log.countSharedEntries(next.committedLog) < next.committedLog.getSize()) {
+            reportLoss(next);
+        }
+    }
+
+    private void recordCommit(ModelState next, ModelLog log) {
+        ModelLog previous = next.committedLog;
+        if (Epochs.getEpoch(log.getLastEntry().term())
+                        == Epochs.getEpoch(previous.getLastEntry().term())
+                && log.countSharedEntries(previous) < Math.min(log.getSize(), previous.getSize())) {
+            reportLoss(next);
+        }
+        if (previous.getPosition().isBefore(log.getPosition())) {
+            next.committedLog = log;
+        }
+    }
+
+    private void reportLoss(ModelState next) {
+        if (scenario.diskFaults() != DiskFaults.UNRESTRICTED) {
+            next.violation = RejoinModel.LOST_ENTRY;
+        }
+    }
+}
