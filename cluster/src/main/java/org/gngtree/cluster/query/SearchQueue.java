@@ -1,6 +1,8 @@
 package org.gngtree.cluster.query;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,11 @@ final class SearchQueue {
 
     private long nextTicket;
 
-    SearchQueue(Scheduler scheduler, Scheduler.WorkClass workClass, Duration maxWait) {
+    private final Queue<CompletableFuture<Boolean>> threadWaiters = new ArrayDeque<>();
+    private int freeThreadCount;
+
+    SearchQueue(Scheduler scheduler, Scheduler.WorkClass workClass, Duration maxWait, int maxThreadCount) {
+        this.freeThreadCount = maxThreadCount;
         this.scheduler = scheduler;
         this.workClass = workClass;
         this.maxWait = maxWait;
@@ -31,10 +37,12 @@ final class SearchQueue {
     /** Starts {@code search} as {@link Scheduler#startWork} does. */
     <T> CompletableFuture<T> startSearch(Scheduler.Work<T> search) {
         long ticket = issueTicket();
-        return scheduler.startWork(workClass, () -> {
-            removeTicket(ticket);
-            return search.run();
-        });
+        return acquireThread()
+                .thenCompose(_ -> scheduler.startWork(workClass, () -> {
+                    removeTicket(ticket);
+                    return search.run();
+                }))
+                .whenComplete((_, _) -> releaseThread());
     }
 
     /** Throws {@link ErrorCode#OVERLOADED} if a new request must be refused. */
@@ -45,6 +53,28 @@ final class SearchQueue {
             throw new ApiException(
                     ErrorCode.OVERLOADED,
                     "a worker has searches that have waited over " + maxWait.toSeconds() + " s; retry later");
+        }
+    }
+
+    private synchronized CompletableFuture<Boolean> acquireThread() {
+        CompletableFuture<Boolean> grant = new CompletableFuture<>();
+        if (freeThreadCount > 0) {
+            freeThreadCount--;
+            grant.complete(true);
+        } else {
+            threadWaiters.add(grant);
+        }
+        return grant;
+    }
+
+    private void releaseThread() {
+        CompletableFuture<Boolean> next;
+        synchronized (this) {
+            next = threadWaiters.poll();
+            freeThreadCount += next == null ? 1 : 0;
+        }
+        if (next != null) {
+            next.complete(true);
         }
     }
 

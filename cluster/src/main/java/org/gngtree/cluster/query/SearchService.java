@@ -51,8 +51,11 @@ public final class SearchService {
     /** A batch is divided among threads, which overlaps its reads. The probes of a slice share passes over the codes. */
     private static final int MIN_SLICE_PROBE_COUNT = 6;
 
-    /** Slices beyond the core count. The thread pool has more, so that a single query never waits for a batch. */
+    /** The slices of one batch beyond the core count. */
     private static final int EXTRA_SLICE_COUNT = 2;
+
+    /** The same for all batches. The thread pool has more, so that a single query never waits for a batch. */
+    private static final int EXTRA_BATCH_THREAD_COUNT = 5;
 
     /** So many of the largest batches can run at the same time. */
     private static final int MIN_CONCURRENT_WAVE_COUNT = 4;
@@ -63,6 +66,7 @@ public final class SearchService {
     private final ShardCache shards;
     private final ManifestCache manifests;
     private final SearchQueue interactiveQueue;
+    private final SearchQueue batchQueue;
     private final SearchQueue largeQueue;
 
     public SearchService(NodeContext node, BlobStore store, ShardCache shards, ManifestCache manifests) {
@@ -72,9 +76,20 @@ public final class SearchService {
         this.shards = shards;
         admission = new ReplyAdmission(node.memory(), node.rpc());
         interactiveQueue = new SearchQueue(
-                node.scheduler(), Scheduler.WorkClass.QUERY, ReplyAdmission.getMaxWait(SEARCH.purpose()));
+                node.scheduler(),
+                Scheduler.WorkClass.QUERY,
+                ReplyAdmission.getMaxWait(SEARCH.purpose()),
+                Integer.MAX_VALUE);
+        batchQueue = new SearchQueue(
+                node.scheduler(),
+                Scheduler.WorkClass.QUERY,
+                ReplyAdmission.getMaxWait(SEARCH.purpose()),
+                node.scheduler().getCoreCount() + EXTRA_BATCH_THREAD_COUNT);
         largeQueue = new SearchQueue(
-                node.scheduler(), Scheduler.WorkClass.BACKGROUND, ReplyAdmission.getMaxWait(SEARCH_LARGE.purpose()));
+                node.scheduler(),
+                Scheduler.WorkClass.BACKGROUND,
+                ReplyAdmission.getMaxWait(SEARCH_LARGE.purpose()),
+                Integer.MAX_VALUE);
     }
 
     public void registerHandlers() {
@@ -161,7 +176,7 @@ public final class SearchService {
     private CompletableFuture<List<SearchResult>> startWaves(
             SearchRequest request, RpcMethod.Purpose purpose, List<SearchTask> tasks) {
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
-        SearchQueue queue = isInteractive ? interactiveQueue : largeQueue;
+        SearchQueue queue = !isInteractive ? largeQueue : tasks.size() > 1 ? batchQueue : interactiveQueue;
         queue.checkAdmission();
         Build build = node.getCatalog().builds().get(request.build().id());
         SearchWaves plan = SearchWaves.planWaves(

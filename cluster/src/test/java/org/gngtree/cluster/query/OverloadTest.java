@@ -22,7 +22,8 @@ class OverloadTest {
 
     @Test
     void queueRefusesOnlyWhileASearchHasWaitedTooLong() {
-        SearchQueue queue = new SearchQueue(scheduler, Scheduler.WorkClass.QUERY, Duration.ofSeconds(2));
+        SearchQueue queue =
+                new SearchQueue(scheduler, Scheduler.WorkClass.QUERY, Duration.ofSeconds(2), Integer.MAX_VALUE);
         scheduler.delayNextWork(() -> {
             scheduler.advanceTime(Duration.ofSeconds(1));
             queue.checkAdmission();

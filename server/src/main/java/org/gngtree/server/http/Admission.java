@@ -1,6 +1,5 @@
 package org.gngtree.server.http;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,12 +11,16 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Enforces {@link ApiLimits}, and gives each request its memory. Each class of requests has its own limit, so that one
  * cannot displace another. Slow clients keep what they hold only while no other request is refused.
  */
 final class Admission {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
+
     /** A response that holds more counts against {@link ApiLimits#maxLargeResponseCount}. */
     private static final long MAX_SMALL_RESPONSE_BYTES = 64 << 10;
 
@@ -41,7 +44,7 @@ final class Admission {
     /** Runs {@code handler}, or throws {@link ErrorCode#OVERLOADED}. */
     void runAdmitted(Route.LoadClass loadClass, Request request, BiConsumer<RequestMemory, ClientPace> handler) {
         MemoryPool pool = loadClass == Route.LoadClass.UPLOAD ? MemoryPool.UPLOADS : MemoryPool.SMALL_REQUESTS;
-        var pace = new ClientPace();
+        var pace = new ClientPace(maxClientLag);
         admittedRequests.put(pace, request);
         try (var memory = new RequestMemory(budget, pool)) {
             Runnable task = () -> memory.runAsCurrent(() -> handler.accept(memory, pace));
@@ -72,11 +75,10 @@ final class Admission {
 
     private void disconnectLaggingClients() {
         admittedRequests.forEach((pace, request) -> {
-            if (pace.isLagging(maxClientLag)) {
-                request.getConnectionMetaData()
-                        .getConnection()
-                        .getEndPoint()
-                        .close(new IOException("the client is too slow for an overloaded node"));
+            if (pace.isLagging() && admittedRequests.remove(pace) != null) {
+                LOGGER.info(
+                        "disconnecting {}, which is too slow for an overloaded node", Request.getRemoteAddr(request));
+                request.getConnectionMetaData().getConnection().getEndPoint().close();
             }
         });
     }
