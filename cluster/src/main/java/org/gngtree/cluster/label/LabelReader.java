@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ChunkLabels;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
@@ -62,13 +62,18 @@ final class LabelReader {
     Piece fetchPiece(long[] sortedIds, Deadline deadline) {
         String[] labels = new String[sortedIds.length];
         Arrays.fill(labels, "");
-        AtomicLong replyBytes = new AtomicLong();
+        CompletableFuture<Void> completion = new CompletableFuture<>();
         try {
             new Scatter<LabelStore.FileRows, LabelStore.ReadReply>(
                             (worker, files) -> node.peers()
                                     .startCall(worker, LabelStore.READ, new LabelStore.ReadRequest(files))
                                     .thenApply(reply -> {
-                                        replyBytes.addAndGet(countReply(reply, deadline));
+                                        // The reply to a hedged call can arrive after the piece is complete, and is
+                                        // then discarded.
+                                        if (!completion.isDone()) {
+                                            long byteCount = countReply(reply, deadline);
+                                            completion.thenRun(() -> memory.removeBytes(byteCount));
+                                        }
                                         return reply;
                                     }),
                             node.scheduler(),
@@ -86,7 +91,7 @@ final class LabelReader {
             Collections.addAll(piece.labels, labels);
             return piece;
         } finally {
-            memory.removeBytes(replyBytes.get());
+            completion.complete(null);
         }
     }
 

@@ -59,8 +59,8 @@ final class RequestHandler extends Handler.Abstract {
                 if (response.isCommitted()) {
                     // The connection ends without the last chunk, so the client cannot mistake the part for a whole
                     // answer.
-                    throw new IOException(
-                            "the response failed after its status was sent: " + error.getMessage(), error);
+                    LOGGER.warn("a response failed after its status was sent: {}", error.getMessage());
+                    throw new IOException(error);
                 }
                 problems.sendProblem(response, exchange.getBody(), error);
             }
