@@ -41,6 +41,9 @@ public final class QueryService {
     private final ConnectionWarmer connectionWarmer;
     private final QueryAdmission admission;
 
+    /** Separate, so that a backlog of batches refuses no single query. */
+    private final QueryAdmission batchAdmission;
+
     public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests) {
         this.node = node;
         this.catalogReader = catalogReader;
@@ -51,6 +54,7 @@ public final class QueryService {
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
         this.admission = new QueryAdmission(node.scheduler());
+        this.batchAdmission = new QueryAdmission(node.scheduler());
     }
 
     /** Answers from the index. */
@@ -142,7 +146,7 @@ public final class QueryService {
                             deadline,
                             dispatcher,
                             pinned.version().number(),
-                            admission,
+                            queries.size() > 1 ? batchAdmission : admission,
                             memory)
                     .searchQueries(
                             loaded.router(),
