@@ -27,6 +27,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
 | | [lost-history](lost-history.md) | Content-named builds, and stopping when the catalog has lost commands |
 | | [transport](transport.md) | Framing and TLS |
+| | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
