@@ -157,6 +157,7 @@ restarts, disk faults, membership changes and forced recoveries. Counts are meas
 | `5 5 TOLERATED 0 1 0 0 1 1 0` | 159,197 |
 | `5 5 TOLERATED 1 1 1 1 1 0 0` | 1,250,442 |
 | `5 5 TOLERATED 1 1 2 0 1 0 0` | 501,634 |
+| `5 5 TOLERATED 1 2 1 0 1 0 0` | 4,585,710 |
 
 Bounds that cannot reach a sole voter were not repeated after the last correction, which concerns only that case. Growth
 from three to five members was never explored to its end.

@@ -66,7 +66,8 @@ class RejoinModelTest {
                 "5 5 DETECTABLE 1 1 1 0 1 0 0",
                 "5 5 TOLERATED 0 1 0 0 1 1 0",
                 "5 5 TOLERATED 1 1 1 1 1 0 0",
-                "5 5 TOLERATED 1 1 2 0 1 0 0"
+                "5 5 TOLERATED 1 1 2 0 1 0 0",
+                "5 5 TOLERATED 1 2 1 0 1 0 0"
             })
     void currentRulesHaveNoViolationWithinLargeBounds(String scenario) {
         currentRulesHaveNoViolation(scenario);
