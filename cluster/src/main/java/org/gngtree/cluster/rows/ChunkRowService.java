@@ -75,7 +75,8 @@ public final class ChunkRowService {
 
     private void registerMeasurement(
             RpcMethod<MeasureRequest, ByteBuffer> method, Scheduler.WorkClass workClass, int maxSliceCount) {
-        SearchQueue queue = new SearchQueue(node.scheduler(), workClass, ReplyAdmission.getMaxWait(method.purpose()));
+        SearchQueue queue = new SearchQueue(
+                node.scheduler(), workClass, ReplyAdmission.getMaxWait(method.purpose()), Integer.MAX_VALUE);
         node.rpc().registerAsyncHandler(method, request -> {
             queue.checkAdmission();
             return admission.holdMessage(
