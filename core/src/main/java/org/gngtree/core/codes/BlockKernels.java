@@ -9,6 +9,9 @@ import org.gngtree.core.kernel.Kernels;
 interface BlockKernels {
     BlockKernels SELECTED = Kernels.isSimd() ? new SimdBlockKernels() : new ScalarBlockKernels();
 
+    /** Adding this value rounds to an integer, which appears in the low mantissa bits. */
+    float ROUNDING_BIAS = 0x1.8p23f;
+
     int OUTPUT_COUNT = 4;
     /** The number of int32 words in a column of codes. */
     int WORD_COUNT = CodeSegment.BLOCK_ROW_COUNT / Integer.BYTES;
@@ -18,12 +21,24 @@ interface BlockKernels {
         return rowInBlock % Integer.BYTES * WORD_COUNT + rowInBlock / Integer.BYTES;
     }
 
+    /** Converts a mask of lanes to a mask of rows. */
+    static long getRowMask(long lanes) {
+        long rows = 0;
+        for (int part = 0; part < Integer.BYTES; part++) {
+            rows |= Long.expand(lanes >>> (part * WORD_COUNT), 0x1111111111111111L) << part;
+        }
+        return rows;
+    }
+
     /** Computes {@link #OUTPUT_COUNT} rotated columns from {@code firstOutput}, by fused multiply-add in axis order. */
     void rotateColumns(float[] weights, float[] columns, int firstAxis, int endAxis, int firstOutput, float[] rotated);
 
-    /** Finds the cells of one column, and adds the squared distances from their centres to {@code squaredErrors}. */
-    void quantizeColumn(CodeGrid grid, int axis, float[] rotated, int[] cells, float[] squaredErrors);
+    /** Stores one column's cells plus {@link #ROUNDING_BIAS}, and adds the squared distances from their centres to {@code squaredErrors}. */
+    void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors);
 
-    /** Stores the codes of {@code cells} in row order. */
-    void encodeCells(int[] cells, byte[] codes, int offset);
+    /** Stores the centres of the cells of one column of {@code codes}, whose high 2 bits are ignored, in {@code rotated}. */
+    void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated);
+
+    /** Returns the mask of the lanes whose coordinate on an input axis is outside the interval by more than their error. */
+    long findOutsideLanes(CodeBasis basis, int axis, float[] rotated, float lower, float upper, float[] errors);
 }

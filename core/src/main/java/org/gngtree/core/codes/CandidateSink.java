@@ -10,4 +10,7 @@ public interface CandidateSink {
      * and {@code upperBound} is 0 if the row is certainly inside and infinite otherwise.
      */
     void offerRow(int rowInSegment, double lowerBound, double upperBound);
+
+    /** Receives, for statistics, the number of rows that the boxes of their blocks did not exclude. */
+    default void countScannedRows(int rowCount) {}
 }

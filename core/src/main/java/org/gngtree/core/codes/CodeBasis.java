@@ -17,11 +17,16 @@ public final class CodeBasis {
     /** Element {@code 64 * axis + output} is the weight of an input axis in an output axis of its group. Unused ones are 0. */
     final float[] weights;
 
+    /** The transpose of each group. */
+    private final float[] inverseWeights;
+
     CodeBasis(int dimension, float[] weights) {
         this.dimension = dimension;
         this.weights = weights;
+        inverseWeights = new float[weights.length];
         for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
             checkOrthogonality(firstAxis, getGroupEnd(firstAxis));
+            transposeGroup(firstAxis, getGroupEnd(firstAxis) - firstAxis);
         }
     }
 
@@ -55,7 +60,7 @@ public final class CodeBasis {
     }
 
     public long getMemoryBytes() {
-        return getSerializedSize(dimension);
+        return 2L * getSerializedSize(dimension);
     }
 
     int getGroupEnd(int firstAxis) {
@@ -72,10 +77,19 @@ public final class CodeBasis {
     /** Returns the rotated {@code vector}, padded with zeros to whole groups. */
     float[] rotateVector(float[] vector) {
         float[] rotated = new float[padDimension(dimension)];
-        for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
-            ScanKernels.SELECTED.rotateVector(weights, vector, firstAxis, getGroupEnd(firstAxis), rotated);
-        }
+        multiplyVector(weights, vector, rotated);
         return rotated;
+    }
+
+    /** Applies the inverse of {@link #rotateVector}. {@code vector} must be padded to whole groups. */
+    void restoreVector(float[] rotated, float[] vector) {
+        multiplyVector(inverseWeights, rotated, vector);
+    }
+
+    private void multiplyVector(float[] matrix, float[] vector, float[] product) {
+        for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
+            ScanKernels.SELECTED.rotateVector(matrix, vector, firstAxis, getGroupEnd(firstAxis), product);
+        }
     }
 
     /** Rounds {@code dimension} up to whole groups. */
@@ -85,6 +99,16 @@ public final class CodeBasis {
 
     private static int getSerializedSize(int dimension) {
         return Integer.BYTES + dimension * GROUP_AXIS_COUNT * Float.BYTES;
+    }
+
+    private void transposeGroup(int firstAxis, int axisCount) {
+        int offset = firstAxis * GROUP_AXIS_COUNT;
+        for (int axis = 0; axis < axisCount; axis++) {
+            for (int output = 0; output < axisCount; output++) {
+                inverseWeights[offset + output * GROUP_AXIS_COUNT + axis] =
+                        weights[offset + axis * GROUP_AXIS_COUNT + output];
+            }
+        }
     }
 
     private void checkOrthogonality(int firstAxis, int endAxis) {

@@ -25,6 +25,14 @@ record CodeGrid(float[] steps, float[] curvatures) {
     /** How far the rows outside the sample are expected to exceed its maximum. */
     private static final double MAXIMUM_FACTOR = 1.2;
 
+    private static final float[] POSITION_OF_BYTE = new float[1 << Byte.SIZE];
+
+    static {
+        for (int code = 0; code < POSITION_OF_BYTE.length; code++) {
+            POSITION_OF_BYTE[code] = decodeCell(code) - CENTRE_OFFSET;
+        }
+    }
+
     static CodeGrid createEmpty(int dimension) {
         int paddedDimension = CodeBasis.padDimension(dimension);
         return new CodeGrid(new float[paddedDimension], new float[paddedDimension]);
@@ -56,8 +64,26 @@ record CodeGrid(float[] steps, float[] curvatures) {
         return Math.fma(Math.abs(position), curvatures[axis], steps[axis]) * position;
     }
 
-    static int encodeCell(int cell) {
-        return cell >> 2 | (cell & 2) << 3 | (cell & 1) << 5;
+    /** Returns the largest norm of a decoded point. */
+    float computeMaxNorm() {
+        double squaredNorm = 0;
+        for (int axis = 0; axis < steps.length; axis++) {
+            double coordinate = computeCoordinate(axis, CENTRE_OFFSET);
+            squaredNorm += coordinate * coordinate;
+        }
+        return (float) Math.sqrt(squaredNorm);
+    }
+
+    /** Ignores the high 2 bits of {@code code}. */
+    static float getCentrePosition(byte code) {
+        return POSITION_OF_BYTE[Byte.toUnsignedInt(code)];
+    }
+
+    /** Converts the cell in the low 6 bits of each byte to its code. */
+    static long encodeCells(long cells) {
+        return (cells >> 2 & 0x0F0F0F0F0F0F0F0FL)
+                | (cells & 0x0202020202020202L) << 3
+                | (cells & 0x0101010101010101L) << 5;
     }
 
     static int decodeCell(int code) {

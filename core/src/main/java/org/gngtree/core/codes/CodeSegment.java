@@ -24,6 +24,7 @@ public final class CodeSegment {
     static final int STAGE_AXIS_COUNT = 16;
     static final int GROUP_STAGE_COUNT = CodeBasis.GROUP_AXIS_COUNT / STAGE_AXIS_COUNT;
     static final int FULL_BLOCK_SIZE = STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
+    static final float MAX_FINITE_ERROR = 7.5f;
 
     /** An error byte is a float with 4 exponent and 4 mantissa bits, from 2^-13. */
     private static final int ERROR_SHIFT = 19;

@@ -27,13 +27,25 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
         long slices = TileReader.maskRange(firstRow / SLICE_ROW_COUNT, Math.ceilDiv(endRow, SLICE_ROW_COUNT));
         while (slices != 0) {
             double radius = getRadius();
+            filter.setRadius(radius);
             // Without a limit every row is decoded, so the scan asks for the limit again after each block.
             long selected = radius == Double.POSITIVE_INFINITY
                     ? slices & TileReader.getSlicesOfBlock(findFirstBlock(slices))
                     : slices;
-            offerSlices(filter.filterSlices(tile, selected, radius), firstRow, endRow);
             slices &= ~selected;
+            selected &= filter.filterBoxes(tile.getFirstRow() / BLOCK_ROW_COUNT);
+            if (selected != 0) {
+                sink.countScannedRows(countRows(selected, firstRow, endRow));
+                offerSlices(filter.filterRows(tile, selected), firstRow, endRow);
+            }
         }
+    }
+
+    /** Counts the rows of {@code slices} in the range, which can cut only the first and the last of them. */
+    private static int countRows(long slices, int firstRow, int endRow) {
+        int start = Long.numberOfTrailingZeros(slices) * SLICE_ROW_COUNT;
+        int end = (Long.SIZE - Long.numberOfLeadingZeros(slices)) * SLICE_ROW_COUNT;
+        return Long.bitCount(slices) * SLICE_ROW_COUNT - Math.max(0, firstRow - start) - Math.max(0, end - endRow);
     }
 
     private void offerSlices(long slices, int firstRow, int endRow) {

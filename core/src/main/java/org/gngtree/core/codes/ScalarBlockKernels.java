@@ -14,29 +14,48 @@ final class ScalarBlockKernels implements BlockKernels {
             int offset = output * BLOCK_ROW_COUNT;
             Arrays.fill(rotated, offset, offset + BLOCK_ROW_COUNT, 0);
             for (int axis = firstAxis; axis < endAxis; axis++) {
-                float weight = weights[axis * GROUP_AXIS_COUNT + output - firstAxis];
-                for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
-                    rotated[offset + lane] =
-                            Math.fma(columns[axis * BLOCK_ROW_COUNT + lane], weight, rotated[offset + lane]);
-                }
+                addMultiple(columns, axis, weights[axis * GROUP_AXIS_COUNT + output - firstAxis], rotated, offset);
             }
         }
     }
 
     @Override
-    public void quantizeColumn(CodeGrid grid, int axis, float[] rotated, int[] cells, float[] squaredErrors) {
+    public void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors) {
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
             float coordinate = rotated[axis * BLOCK_ROW_COUNT + lane];
-            cells[lane] = grid.findCell(axis, coordinate);
-            float error = grid.computeCoordinate(axis, cells[lane] - CodeGrid.CENTRE_OFFSET) - coordinate;
+            int cell = grid.findCell(axis, coordinate);
+            cells[lane] = cell + ROUNDING_BIAS;
+            float error = grid.computeCoordinate(axis, cell - CodeGrid.CENTRE_OFFSET) - coordinate;
             squaredErrors[lane] = Math.fma(error, error, squaredErrors[lane]);
         }
     }
 
     @Override
-    public void encodeCells(int[] cells, byte[] codes, int offset) {
+    public void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated) {
         for (int row = 0; row < BLOCK_ROW_COUNT; row++) {
-            codes[offset + row] = (byte) CodeGrid.encodeCell(cells[BlockKernels.getLane(row)]);
+            rotated[axis * BLOCK_ROW_COUNT + BlockKernels.getLane(row)] =
+                    grid.computeCoordinate(axis, CodeGrid.getCentrePosition(codes[offset + row]));
+        }
+    }
+
+    @Override
+    public long findOutsideLanes(CodeBasis basis, int axis, float[] rotated, float lower, float upper, float[] errors) {
+        int firstAxis = axis - axis % GROUP_AXIS_COUNT;
+        float[] coordinates = new float[BLOCK_ROW_COUNT];
+        for (int output = firstAxis; output < basis.getGroupEnd(firstAxis); output++) {
+            addMultiple(rotated, output, basis.weights[axis * GROUP_AXIS_COUNT + output - firstAxis], coordinates, 0);
+        }
+        long lanes = 0;
+        for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
+            float excess = Math.max(lower - coordinates[lane], coordinates[lane] - upper);
+            lanes |= (excess > errors[lane] ? 1L : 0L) << lane;
+        }
+        return lanes;
+    }
+
+    private static void addMultiple(float[] columns, int axis, float weight, float[] sums, int offset) {
+        for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
+            sums[offset + lane] = Math.fma(columns[axis * BLOCK_ROW_COUNT + lane], weight, sums[offset + lane]);
         }
     }
 }

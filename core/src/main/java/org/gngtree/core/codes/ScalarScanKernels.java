@@ -5,6 +5,8 @@ import static org.gngtree.core.codes.CodeGrid.CELL_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
 
+import java.util.Arrays;
+
 /** The scan kernels without the Vector API. A slice is a block. */
 final class ScalarScanKernels implements ScanKernels {
     private static final TableEdges EDGES = TableEdges.computeEdges(CELL_COUNT);
@@ -16,6 +18,7 @@ final class ScalarScanKernels implements ScanKernels {
 
     @Override
     public void rotateVector(float[] weights, float[] vector, int firstAxis, int endAxis, float[] rotated) {
+        Arrays.fill(rotated, firstAxis, endAxis, 0);
         for (int axis = firstAxis; axis < endAxis; axis++) {
             for (int output = firstAxis; output < endAxis; output++) {
                 rotated[output] =
@@ -48,7 +51,7 @@ final class ScalarScanKernels implements ScanKernels {
                 int offset = 2 * axis * segment.blockCount + firstBlock + lane;
                 int cell = Math.min(
                         Math.max(probeCells[axis], segment.boxes[offset]), segment.boxes[offset + segment.blockCount]);
-                sum += getEntry(tables, axis, CodeGrid.encodeCell(cell));
+                sum += getEntry(tables, axis, (int) CodeGrid.encodeCells(cell));
             }
             sums[lane] = (byte) Math.min(MAX_SUM, sum);
         }
@@ -89,26 +92,15 @@ final class ScalarScanKernels implements ScanKernels {
 
     @Override
     public void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes) {
-        PackedStage.unpackBlock(stages, stage, offset, codes);
+        CodePacking.unpackBlock(stages, stage, offset, codes);
     }
 
     @Override
-    public float decodeAndMeasure(CodeGrid grid, float[] row, float[] point) {
+    public float measurePositions(CodeGrid grid, float[] positions, float[] point) {
         float sum = 0;
-        for (int axis = 0; axis < row.length; axis++) {
-            row[axis] = grid.computeCoordinate(axis, row[axis]);
-            float difference = row[axis] - point[axis];
+        for (int axis = 0; axis < positions.length; axis++) {
+            float difference = grid.computeCoordinate(axis, positions[axis]) - point[axis];
             sum += difference * difference;
-        }
-        return sum;
-    }
-
-    @Override
-    public float restoreCoordinate(float[] weights, int axis, float[] row) {
-        int firstAxis = axis - axis % GROUP_AXIS_COUNT;
-        float sum = 0;
-        for (int output = 0; output < GROUP_AXIS_COUNT; output++) {
-            sum += weights[axis * GROUP_AXIS_COUNT + output] * row[firstAxis + output];
         }
         return sum;
     }

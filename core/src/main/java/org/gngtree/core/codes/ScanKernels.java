@@ -34,12 +34,9 @@ interface ScanKernels {
     /** Returns the mask of the sums that are at most {@code threshold}, in one vector from {@code offset}. */
     long selectSums(byte[] sums, int offset, int threshold);
 
-    /** See {@link PackedStage#unpackBlock}. */
+    /** See {@link CodePacking#unpackBlock}. */
     void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes);
 
-    /** Replaces the grid positions in {@code row} by coordinates, and returns their squared distance from {@code point}. */
-    float decodeAndMeasure(CodeGrid grid, float[] row, float[] point);
-
-    /** Returns the coordinate on an input axis of the rotated {@code row}. */
-    float restoreCoordinate(float[] weights, int axis, float[] row);
+    /** Returns the squared distance from {@code point} to the point with the given grid positions. */
+    float measurePositions(CodeGrid grid, float[] positions, float[] point);
 }

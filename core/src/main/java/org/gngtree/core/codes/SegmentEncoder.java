@@ -1,5 +1,6 @@
 package org.gngtree.core.codes;
 
+import static org.gngtree.core.codes.BlockKernels.WORD_COUNT;
 import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
@@ -21,8 +22,7 @@ final class SegmentEncoder {
     private final float[] normalized;
     private final float[] rotated;
     private final float[] squaredErrors = new float[BLOCK_ROW_COUNT];
-    private final int[] cells = new int[BLOCK_ROW_COUNT];
-    private final byte[] packedCodes = new byte[BLOCK_ROW_COUNT];
+    private final float[] cells = new float[BLOCK_ROW_COUNT];
 
     private SegmentEncoder(RowBlock rows, CodeSegment segment) {
         this.rows = rows;
@@ -106,18 +106,24 @@ final class SegmentEncoder {
         byte[][] stages = segment.columns[block / TILE_BLOCK_COUNT];
         int stage = axis / STAGE_AXIS_COUNT;
         int offset = block % TILE_BLOCK_COUNT * segment.getBlockSize(stage) + axis % STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
-        if (CodeSegment.isPacked(stage)) {
-            KERNELS.encodeCells(cells, packedCodes, 0);
-            PackedStage.packColumn(packedCodes, stages, stage, offset);
-        } else {
-            KERNELS.encodeCells(cells, stages[stage], offset);
+        for (int word = 0; word < WORD_COUNT; word += 2) {
+            long codes = CodeGrid.encodeCells(combineCells(word) | (long) combineCells(word + 1) << Integer.SIZE);
+            CodePacking.storeCodes(codes, stages, stage, offset + word * Integer.BYTES);
         }
+    }
+
+    /** Returns the cells of four consecutive rows, in the low 6 bits of each byte. */
+    private int combineCells(int word) {
+        return (Float.floatToRawIntBits(cells[word]) & CodeGrid.CODE_MASK)
+                | Float.floatToRawIntBits(cells[word + WORD_COUNT]) << 8
+                | Float.floatToRawIntBits(cells[word + 2 * WORD_COUNT]) << 16
+                | Float.floatToRawIntBits(cells[word + 3 * WORD_COUNT]) << 24;
     }
 
     private void storeCellRange(int block, int axis) {
         long usedCells = 0;
-        for (int cell : cells) {
-            usedCells |= 1L << cell;
+        for (float cell : cells) {
+            usedCells |= 1L << (Float.floatToRawIntBits(cell) & CodeGrid.CODE_MASK);
         }
         int offset = 2 * axis * segment.blockCount + block;
         segment.boxes[offset] = (byte) Long.numberOfTrailingZeros(usedCells);

@@ -15,6 +15,9 @@ import java.util.Objects;
  * distances, so it preserves lower bounds; a clamped row or probe gets an infinite upper bound. journal/codes.md has the proof.
  */
 public final class SegmentScanner {
+    static final float RELATIVE_MARGIN = 0x1p-12f;
+    static final float ABSOLUTE_MARGIN = 0x1p-60f;
+
     /** Limits the probes of one pass, so that their tables stay in the L2 cache. */
     private static final int MAX_TABLE_BYTES = 512 << 10;
 

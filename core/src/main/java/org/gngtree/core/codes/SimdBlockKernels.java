@@ -1,22 +1,20 @@
 package org.gngtree.core.codes;
 
+import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
+import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
 import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
-import static org.gngtree.core.kernel.PreferredSpecies.INTS;
 
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 
 /** The block kernels on the Vector API, for vectors of 128 to 512 bits. */
 final class SimdBlockKernels implements BlockKernels {
-    /** Adding this value rounds to an integer, which appears in the low mantissa bits. */
-    static final float ROUNDING_BIAS = 0x1.8p23f;
-
     private static final int LANE_COUNT = FLOATS.length();
-    private static final int LAST_CELL_BITS = Float.floatToRawIntBits(CodeGrid.CODE_MASK);
 
     @Override
     public void rotateColumns(
@@ -66,7 +64,7 @@ final class SimdBlockKernels implements BlockKernels {
     }
 
     @Override
-    public void quantizeColumn(CodeGrid grid, int axis, float[] rotated, int[] cells, float[] squaredErrors) {
+    public void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors) {
         FloatVector step = FloatVector.broadcast(FLOATS, grid.steps()[axis]);
         FloatVector halfStep = FloatVector.broadcast(FLOATS, grid.steps()[axis] / 2);
         FloatVector curvature = FloatVector.broadcast(FLOATS, grid.curvatures()[axis]);
@@ -76,16 +74,14 @@ final class SimdBlockKernels implements BlockKernels {
             FloatVector coordinate = FloatVector.fromArray(FLOATS, rotated, axis * BLOCK_ROW_COUNT + lane);
             FloatVector root =
                     coordinate.abs().fma(curvature, halfStep.mul(halfStep)).sqrt();
-            // The clamp works on the bit patterns, because integer min and max are cheaper.
+            // An integer clamp would be faster once compiled, but reinterpreting a vector is very slow until then.
             FloatVector biasedCell = coordinate
                     .div(root.add(halfStep))
                     .add(centreOffset)
-                    .reinterpretAsInts()
                     .max(0)
-                    .min(LAST_CELL_BITS)
-                    .reinterpretAsFloats()
+                    .min(CodeGrid.CODE_MASK)
                     .add(bias);
-            biasedCell.reinterpretAsInts().and(CodeGrid.CODE_MASK).intoArray(cells, lane);
+            biasedCell.intoArray(cells, lane);
             FloatVector position = biasedCell.sub(bias).sub(centreOffset);
             FloatVector error =
                     position.abs().fma(curvature, step).mul(position).sub(coordinate);
@@ -94,18 +90,66 @@ final class SimdBlockKernels implements BlockKernels {
     }
 
     @Override
-    public void encodeCells(int[] cells, byte[] codes, int offset) {
+    public void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated) {
+        FloatVector step = FloatVector.broadcast(FLOATS, grid.steps()[axis]);
+        FloatVector curvature = FloatVector.broadcast(FLOATS, grid.curvatures()[axis]);
         for (int word = 0; word < WORD_COUNT; word += LANE_COUNT) {
-            IntVector words = IntVector.fromArray(INTS, cells, word)
-                    .or(IntVector.fromArray(INTS, cells, word + WORD_COUNT).lanewise(LSHL, 8))
-                    .or(IntVector.fromArray(INTS, cells, word + 2 * WORD_COUNT).lanewise(LSHL, 16))
-                    .or(IntVector.fromArray(INTS, cells, word + 3 * WORD_COUNT).lanewise(LSHL, 24));
-            words.lanewise(LSHR, 2)
-                    .and(0x0F0F0F0F)
-                    .or(words.and(0x02020202).lanewise(LSHL, 3))
-                    .or(words.and(0x01010101).lanewise(LSHL, 5))
-                    .reinterpretAsBytes()
-                    .intoArray(codes, offset + word * Integer.BYTES);
+            IntVector words = ByteVector.fromArray(BYTES, codes, offset + word * Integer.BYTES)
+                    .reinterpretAsInts();
+            IntVector cells = words.and(0x0F0F0F0F)
+                    .lanewise(LSHL, 2)
+                    .or(words.lanewise(LSHR, 3).and(0x02020202))
+                    .or(words.lanewise(LSHR, 5).and(0x01010101));
+            for (int part = 0; part < Integer.BYTES; part++) {
+                FloatVector position = cells.lanewise(LSHR, part * Byte.SIZE)
+                        .and(CodeGrid.CODE_MASK)
+                        .convert(I2F, 0)
+                        .reinterpretAsFloats()
+                        .sub(CodeGrid.CENTRE_OFFSET);
+                position.abs()
+                        .fma(curvature, step)
+                        .mul(position)
+                        .intoArray(rotated, axis * BLOCK_ROW_COUNT + word + part * WORD_COUNT);
+            }
         }
+    }
+
+    @Override
+    public long findOutsideLanes(CodeBasis basis, int axis, float[] rotated, float lower, float upper, float[] errors) {
+        long lanes = 0;
+        int firstAxis = axis - axis % GROUP_AXIS_COUNT;
+        int endAxis = basis.getGroupEnd(firstAxis);
+        for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += 4 * LANE_COUNT) {
+            FloatVector sum0 = FloatVector.zero(FLOATS);
+            FloatVector sum1 = sum0;
+            FloatVector sum2 = sum0;
+            FloatVector sum3 = sum0;
+            for (int output = firstAxis; output < endAxis; output++) {
+                FloatVector weight =
+                        FloatVector.broadcast(FLOATS, basis.weights[axis * GROUP_AXIS_COUNT + output - firstAxis]);
+                int offset = output * BLOCK_ROW_COUNT + lane;
+                sum0 = weight.fma(FloatVector.fromArray(FLOATS, rotated, offset), sum0);
+                sum1 = weight.fma(FloatVector.fromArray(FLOATS, rotated, offset + LANE_COUNT), sum1);
+                sum2 = weight.fma(FloatVector.fromArray(FLOATS, rotated, offset + 2 * LANE_COUNT), sum2);
+                sum3 = weight.fma(FloatVector.fromArray(FLOATS, rotated, offset + 3 * LANE_COUNT), sum3);
+            }
+            lanes |= testInterval(sum0, lower, upper, errors, lane)
+                    | testInterval(sum1, lower, upper, errors, lane + LANE_COUNT)
+                    | testInterval(sum2, lower, upper, errors, lane + 2 * LANE_COUNT)
+                    | testInterval(sum3, lower, upper, errors, lane + 3 * LANE_COUNT);
+        }
+        return lanes;
+    }
+
+    private static long testInterval(FloatVector coordinate, float lower, float upper, float[] errors, int lane) {
+        // The integer maximum is right whenever one operand is positive, and negative otherwise.
+        IntVector excess = FloatVector.broadcast(FLOATS, lower)
+                .sub(coordinate)
+                .reinterpretAsInts()
+                .max(coordinate.sub(upper).reinterpretAsInts());
+        return FloatVector.fromArray(FLOATS, errors, lane)
+                        .lt(excess.reinterpretAsFloats())
+                        .toLong()
+                << lane;
     }
 }

@@ -33,7 +33,7 @@ final class SimdScanKernels implements ScanKernels {
 
     static {
         for (int index = 0; index < BYTE_COUNT; index++) {
-            ENTRY_OF_SHIFTED_CELL[index] = (byte) CodeGrid.encodeCell(index << CELL_SHIFT);
+            ENTRY_OF_SHIFTED_CELL[index] = (byte) CodeGrid.encodeCells(index << CELL_SHIFT);
         }
     }
 
@@ -77,7 +77,7 @@ final class SimdScanKernels implements ScanKernels {
                     .min(MAX_GAP_BITS)
                     .reinterpretAsFloats();
             IntVector entries =
-                    gap.mul(gap).sub(0.5f).add(SimdBlockKernels.ROUNDING_BIAS).reinterpretAsInts();
+                    gap.mul(gap).sub(0.5f).add(BlockKernels.ROUNDING_BIAS).reinterpretAsInts();
             words = words.lanewise(LSHL, Byte.SIZE).or(entries.and(MAX_SUM));
         }
         words.reinterpretAsBytes().intoArray(tables, offset);
@@ -170,7 +170,7 @@ final class SimdScanKernels implements ScanKernels {
 
     @Override
     public void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes) {
-        IntVector mask = IntVector.broadcast(INTS, (int) PackedStage.HIGH_BITS);
+        IntVector mask = IntVector.broadcast(INTS, (int) CodePacking.HIGH_BITS);
         byte[] lowParts = stages[stage - 3];
         byte[] middleParts = stages[stage - 2];
         byte[] highParts = stages[stage - 1];
@@ -188,29 +188,17 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public float decodeAndMeasure(CodeGrid grid, float[] row, float[] point) {
+    public float measurePositions(CodeGrid grid, float[] positions, float[] point) {
         FloatVector sums = FloatVector.zero(FLOATS);
-        for (int axis = 0; axis < row.length; axis += FLOAT_COUNT) {
-            FloatVector position = FloatVector.fromArray(FLOATS, row, axis);
+        for (int axis = 0; axis < positions.length; axis += FLOAT_COUNT) {
+            FloatVector position = FloatVector.fromArray(FLOATS, positions, axis);
             FloatVector coordinate = position.abs()
                     .fma(
                             FloatVector.fromArray(FLOATS, grid.curvatures(), axis),
                             FloatVector.fromArray(FLOATS, grid.steps(), axis))
                     .mul(position);
-            coordinate.intoArray(row, axis);
             FloatVector difference = coordinate.sub(FloatVector.fromArray(FLOATS, point, axis));
             sums = difference.fma(difference, sums);
-        }
-        return sums.reduceLanes(VectorOperators.ADD);
-    }
-
-    @Override
-    public float restoreCoordinate(float[] weights, int axis, float[] row) {
-        int firstAxis = axis - axis % GROUP_AXIS_COUNT;
-        FloatVector sums = FloatVector.zero(FLOATS);
-        for (int output = 0; output < GROUP_AXIS_COUNT; output += FLOAT_COUNT) {
-            sums = FloatVector.fromArray(FLOATS, weights, axis * GROUP_AXIS_COUNT + output)
-                    .fma(FloatVector.fromArray(FLOATS, row, firstAxis + output), sums);
         }
         return sums.reduceLanes(VectorOperators.ADD);
     }

@@ -1,6 +1,5 @@
 package org.gngtree.core.codes;
 
-import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.CodeSegment.GROUP_STAGE_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.TILE_BLOCK_COUNT;
@@ -33,6 +32,10 @@ final class TableFilter {
     private final byte[][] tables;
     private final byte[] boxSums = new byte[SLICE_ROW_COUNT];
     private double tableRadius = Double.POSITIVE_INFINITY;
+    private boolean isBounded;
+    /** The largest sum of a row in the ball. */
+    private int threshold;
+
     private int filledStageCount;
     /** The block after the last one in {@link #boxSums}. */
     private int boxEndBlock;
@@ -54,18 +57,15 @@ final class TableFilter {
 
     /** Bounds all rounding errors of a normalized {@code distance} from the centre. See {@link SegmentScanner}. */
     double computeMargin(double distance) {
-        return 0x1p-12 * (pointNorm + distance) + 0x1p-60;
+        return SegmentScanner.RELATIVE_MARGIN * (pointNorm + distance) + SegmentScanner.ABSOLUTE_MARGIN;
     }
 
-    /**
-     * Returns those of {@code slices} that may have a row within the normalized {@code radius}. The sums of such rows in {@code
-     * tile} are below {@link ScanKernels#MAX_SUM}. Tiles must be passed in ascending order.
-     */
-    long filterSlices(TileReader tile, long slices, double radius) {
+    /** Sets the normalized radius, which may be infinite. */
+    void setRadius(double radius) {
         double safeRadius = radius + computeMargin(radius);
-        if (!(safeRadius < MAX_RADIUS)) {
-            Arrays.fill(tile.sums, (byte) 0);
-            return slices;
+        isBounded = safeRadius < MAX_RADIUS;
+        if (!isBounded) {
+            return;
         }
         if (safeRadius < REFILL_RADIUS_RATIO * tableRadius || safeRadius > tableRadius) {
             tableRadius = safeRadius;
@@ -74,16 +74,14 @@ final class TableFilter {
             fillTables(0, 0);
         }
         double scaledRadius = SCALED_RADIUS * safeRadius / tableRadius;
-        int threshold = (int) (scaledRadius * scaledRadius);
-        long survivors = slices & filterBoxes(tile.getFirstRow() / BLOCK_ROW_COUNT, threshold);
-        if (survivors == 0) {
-            return 0;
-        }
-        Arrays.fill(tile.sums, (byte) (MAX_SUM - 1 - threshold));
-        return scanStages(tile, survivors);
+        threshold = (int) (scaledRadius * scaledRadius);
     }
 
-    private long filterBoxes(int firstBlock, int threshold) {
+    /** Returns the slices of the blocks of a tile whose boxes intersect the ball. Tiles must be passed in ascending order. */
+    long filterBoxes(int firstBlock) {
+        if (!isBounded) {
+            return -1;
+        }
         if (firstBlock >= boxEndBlock) {
             KERNELS.measureBoxes(segment, firstBlock, pointCells, tables[0], boxSums);
             boxEndBlock = firstBlock + boxSums.length;
@@ -100,8 +98,15 @@ final class TableFilter {
         return slices;
     }
 
-    /** Scans the first stage of every group, which has the most variance, then the second, and so on. */
-    private long scanStages(TileReader tile, long slices) {
+    /**
+     * Returns those of {@code slices} that may have a row in the ball; such a row's sum in {@code tile} is below {@link
+     * ScanKernels#MAX_SUM}. The first stage of every group, which has the most variance, is scanned first, then the second, and so on.
+     */
+    long filterRows(TileReader tile, long slices) {
+        Arrays.fill(tile.sums, (byte) (MAX_SUM - 1 - threshold));
+        if (!isBounded) {
+            return slices;
+        }
         long survivors = slices;
         int stage = 0;
         for (int rank = 0; rank < segment.stageCount && survivors != 0; rank++) {

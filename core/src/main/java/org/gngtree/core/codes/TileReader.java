@@ -1,38 +1,32 @@
 package org.gngtree.core.codes;
 
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
-import static org.gngtree.core.codes.CodeSegment.FULL_BLOCK_SIZE;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.TILE_ROW_COUNT;
 
 import java.util.Arrays;
 
-/** The current tile of a scan, and the buffers that its probes share. It unpacks a block on first use. Not thread-safe. */
+/** The current tile of a scan, and the buffers that its probes share. It prefetches or unpacks a block on first use. Not thread-safe. */
 final class TileReader {
     static final int SLICE_ROW_COUNT = ScanKernels.SELECTED.getSliceRowCount();
     static final int BLOCK_SLICE_COUNT = BLOCK_ROW_COUNT / SLICE_ROW_COUNT;
-
-    private static final float[] POSITION_OF_BYTE = new float[1 << Byte.SIZE];
-
-    static {
-        for (int code = 0; code < POSITION_OF_BYTE.length; code++) {
-            POSITION_OF_BYTE[code] = CodeGrid.decodeCell(code) - CodeGrid.CENTRE_OFFSET;
-        }
-    }
 
     final CodeSegment segment;
     /** The current probe's sum of table entries for each row. */
     final byte[] sums = new byte[TILE_ROW_COUNT];
 
     private final byte[][] unpackedCodes;
-    private final long[] unpackedSlices;
+    private final long[] loadedSlices;
     private final float[] positions;
+    private float[] decodedBlock = {};
     private int tile;
+    /** Keeps the JIT compiler from eliminating the reads of {@link #prefetchBlock}. */
+    int prefetchSink;
 
     TileReader(CodeSegment segment) {
         this.segment = segment;
         unpackedCodes = new byte[segment.stageCount][];
-        unpackedSlices = new long[segment.stageCount];
+        loadedSlices = new long[segment.stageCount];
         positions = new float[CodeBasis.padDimension(segment.basis.dimension)];
     }
 
@@ -47,7 +41,7 @@ final class TileReader {
 
     void selectTile(int selectedTile) {
         tile = selectedTile;
-        Arrays.fill(unpackedSlices, 0);
+        Arrays.fill(loadedSlices, 0);
     }
 
     int getFirstRow() {
@@ -56,19 +50,30 @@ final class TileReader {
 
     /** Returns the columns of a stage. Only those of {@code slices} are certain to be valid. */
     byte[] readStage(int stage, long slices) {
-        if (!CodeSegment.isPacked(stage)) {
-            return segment.columns[tile][stage];
-        }
-        if (unpackedCodes[stage] == null) {
+        boolean isPacked = CodeSegment.isPacked(stage);
+        if (isPacked && unpackedCodes[stage] == null) {
             unpackedCodes[stage] = new byte[segment.columns[0][stage - 1].length];
         }
-        for (long missing = slices & ~unpackedSlices[stage]; missing != 0; missing &= ~unpackedSlices[stage]) {
+        byte[] codes = isPacked ? unpackedCodes[stage] : segment.columns[tile][stage];
+        for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
-            ScanKernels.SELECTED.unpackBlock(
-                    segment.columns[tile], stage, block * FULL_BLOCK_SIZE, unpackedCodes[stage]);
-            unpackedSlices[stage] |= getSlicesOfBlock(block);
+            int offset = block * segment.getBlockSize(stage);
+            if (isPacked) {
+                ScanKernels.SELECTED.unpackBlock(segment.columns[tile], stage, offset, codes);
+            } else if (PF) {
+                prefetchBlock(codes, offset);
+            }
+            loadedSlices[stage] |= getSlicesOfBlock(block);
         }
-        return unpackedCodes[stage];
+        return codes;
+    }
+
+    static final boolean PF = !Boolean.getBoolean("nopf");
+    /** Reads a byte of each cache line, so that the misses of many blocks overlap. Java has no prefetch instruction. */
+    private void prefetchBlock(byte[] codes, int offset) {
+        for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
+            prefetchSink += codes[offset + column * BLOCK_ROW_COUNT];
+        }
     }
 
     /** Returns the grid positions of the centres of a row's cells, in a buffer that the next call overwrites. */
@@ -79,9 +84,30 @@ final class TileReader {
             // An axis past the dimension gets an arbitrary position, which its grid maps to 0.
             for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
                 positions[stage * STAGE_AXIS_COUNT + column] =
-                        POSITION_OF_BYTE[Byte.toUnsignedInt(codes[offset + column * BLOCK_ROW_COUNT])];
+                        CodeGrid.getCentrePosition(codes[offset + column * BLOCK_ROW_COUNT]);
             }
         }
         return positions;
+    }
+
+    /** Returns the decoded points of a block as the columns of {@link BlockKernels}, in a buffer that the next call overwrites. */
+    float[] decodeBlock(int blockInTile) {
+        if (decodedBlock.length == 0) {
+            decodedBlock = new float[segment.basis.dimension * BLOCK_ROW_COUNT];
+        }
+        for (int stage = 0; stage < segment.stageCount; stage++) {
+            byte[] codes = readStage(stage, getSlicesOfBlock(blockInTile));
+            int offset = blockInTile * segment.getBlockSize(stage);
+            int axisCount = segment.getAxisCount(stage);
+            for (int column = 0; column < axisCount; column++) {
+                BlockKernels.SELECTED.decodeColumn(
+                        segment.grid,
+                        stage * STAGE_AXIS_COUNT + column,
+                        codes,
+                        offset + column * BLOCK_ROW_COUNT,
+                        decodedBlock);
+            }
+        }
+        return decodedBlock;
     }
 }

@@ -25,7 +25,7 @@ final class VectorScan extends ProbeScan {
         int row = tile.getFirstRow() + rowInTile;
         double error = tile.segment.getError(row);
         double estimate = Math.sqrt(
-                ScanKernels.SELECTED.decodeAndMeasure(tile.segment.grid, tile.readPositions(rowInTile), filter.point));
+                ScanKernels.SELECTED.measurePositions(tile.segment.grid, tile.readPositions(rowInTile), filter.point));
         error += filter.computeMargin(estimate + error);
         double lower = estimate > error ? (estimate - error) * inverseScale : 0;
         if (lower * lower <= sink.getLimit()) {

@@ -71,6 +71,10 @@ final class CheckingSink implements CandidateSink {
         }
     }
 
+    double getLargestUpperBound() {
+        return upperBounds.element();
+    }
+
     int getOfferedRowCount() {
         return offeredRows.cardinality();
     }

@@ -3,14 +3,18 @@ package org.gngtree.core.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.QueryGenerator;
 import org.gngtree.core.shard.InputKind;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares every bound and every omitted row with the reference distance, for limits and faces that pass exactly through rows. */
 public class CodeSoundnessTest {
@@ -27,12 +31,65 @@ public class CodeSoundnessTest {
         checkCodes(random, kind, 70, RowBlock.MAX_DIMENSION);
     }
 
-    /** Checks random probes on random rows, and returns the serialized segment. */
-    public static byte[] checkCodes(SplittableRandom random, InputKind kind, int rowCount, int dimension) {
-        return checkRows(random, kind, RowBlock.wrap(dimension, 0, kind.generateValues(random, rowCount, dimension)));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 64})
+    void rowsAtCellEdgesAreFoundFromTheAdjacentCell(int dimension) {
+        checkCellEdges(new SplittableRandom(dimension), dimension);
     }
 
-    private static byte[] checkRows(SplittableRandom random, InputKind kind, RowBlock rows) {
+    @Test
+    void probesOfSeveralPassesAreAllScanned() {
+        RowBlock rows = RowBlock.wrap(512, 0, InputKind.CLUSTERS.generateValues(new SplittableRandom(1), 1100, 512));
+        CodeBasis basis = CodeBasis.trainBasis(rows);
+        List<CheckingSink> sinks = IntStream.range(0, 70)
+                .mapToObj(row -> CheckingSink.createForNearest(basis, rows, copyRow(rows, row), 3))
+                .toList();
+        CheckingSink.checkScan(CodeSegment.encodeRows(basis, rows), 0, rows.getRowCount(), sinks);
+    }
+
+    /**
+     * Moves rows that the encoder does not sample to corners of cells, and probes each from a few units in the last place away, so
+     * that only the rounding margins keep it.
+     */
+    public static void checkCellEdges(SplittableRandom random, int dimension) {
+        RowBlock rows = RowBlock.wrap(dimension, 0, InputKind.CLUSTERS.generateValues(random, 15 * 512, dimension));
+        CodeBasis basis = CodeBasis.trainBasis(rows);
+        CodeSegment original = CodeSegment.encodeRows(basis, rows);
+        List<float[]> vectors = new ArrayList<>();
+        for (int row = 1; row < 200; row += 2) {
+            float[] corner = new float[dimension];
+            for (int axis = 0; axis < dimension; axis++) {
+                corner[axis] = original.grid.computeCoordinate(axis, random.nextInt(-31, 32));
+            }
+            float[] restored = new float[CodeBasis.padDimension(dimension)];
+            basis.restoreVector(corner, restored);
+            float[] vector = new float[dimension];
+            for (int axis = 0; axis < dimension; axis++) {
+                float value = (float) (restored[axis] / original.normalization.scale()
+                        + original.normalization.centre()[axis]);
+                rows.getValues()[row * dimension + axis] = value;
+                vector[axis] = value + random.nextInt(-2, 3) * Math.ulp(value);
+            }
+            vectors.add(vector);
+        }
+        CodeSegment segment = CodeSegment.encodeRows(basis, rows);
+        assertThat(segment.grid.steps()).isEqualTo(original.grid.steps());
+        CheckingSink.checkScan(
+                segment,
+                0,
+                rows.getRowCount(),
+                vectors.stream()
+                        .map(vector -> CheckingSink.createForRadius(basis, rows, vector, 1))
+                        .toList());
+    }
+
+    static float[] copyRow(RowBlock rows, int row) {
+        return Arrays.copyOfRange(rows.getValues(), row * rows.getDimension(), (row + 1) * rows.getDimension());
+    }
+
+    /** Checks random probes on random rows, and returns the serialized segment. */
+    public static byte[] checkCodes(SplittableRandom random, InputKind kind, int rowCount, int dimension) {
+        RowBlock rows = RowBlock.wrap(dimension, 0, kind.generateValues(random, rowCount, dimension));
         CodeBasis basis = CodeBasis.fromBytes(CodeBasis.trainBasis(rows).toBytes());
         byte[] bytes = CodeSegment.encodeRows(basis, rows).toBytes();
         QueryGenerator generator = new QueryGenerator(random, kind, rows);

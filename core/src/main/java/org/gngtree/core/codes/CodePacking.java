@@ -1,28 +1,29 @@
 package org.gngtree.core.codes;
 
-import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.CodeSegment.FULL_BLOCK_SIZE;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Moves the codes of a packed stage to and from the high bits of the three stages before it, eight rows at a time. */
-final class PackedStage {
+/** Writes and unpacks the columns of a {@link CodeSegment}, eight rows at a time. */
+final class CodePacking {
     static final long HIGH_BITS = 0xC0C0C0C0C0C0C0C0L;
 
     private static final int PART_COUNT = 3;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private PackedStage() {}
+    private CodePacking() {}
 
-    static void packColumn(byte[] codes, byte[][] stages, int stage, int offset) {
+    /** Stores eight codes. The stages before a packed stage must be stored first. */
+    static void storeCodes(long codes, byte[][] stages, int stage, int offset) {
+        if (!CodeSegment.isPacked(stage)) {
+            LONGS.set(stages[stage], offset, codes);
+            return;
+        }
         for (int part = 1; part <= PART_COUNT; part++) {
             byte[] target = stages[stage - part];
-            for (int row = 0; row < BLOCK_ROW_COUNT; row += Long.BYTES) {
-                long bits = (long) LONGS.get(codes, row) << (2 * part) & HIGH_BITS;
-                LONGS.set(target, offset + row, (long) LONGS.get(target, offset + row) | bits);
-            }
+            LONGS.set(target, offset, (long) LONGS.get(target, offset) | (codes << (2 * part) & HIGH_BITS));
         }
     }
 
