@@ -71,8 +71,8 @@ final class CheckingSink implements CandidateSink {
         }
     }
 
-    double getLargestUpperBound() {
-        return upperBounds.element();
+    long countCertainRows() {
+        return upperBounds.stream().filter(upperBound -> upperBound == 0).count();
     }
 
     int getOfferedRowCount() {

@@ -25,7 +25,7 @@ class CodeFormatTest {
         checksum.update(BASIS.toBytes());
         checksum.update(SEGMENT.toBytes());
         assertThat(SEGMENT.toBytes()).hasSize(8 + 12 * 64 + 1100 + 18 * (32 + 48 * 64));
-        assertThat(checksum.getValue()).isEqualTo(0L);
+        assertThat(checksum.getValue()).isEqualTo(757_463_248L);
     }
 
     @Test

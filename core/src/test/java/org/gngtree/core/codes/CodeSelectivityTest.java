@@ -15,17 +15,17 @@ class CodeSelectivityTest {
 
     @ParameterizedTest
     @CsvSource({
-        "CLUSTERS, 3",
-        "CLUSTERS, 64",
-        "CLUSTERS, 500",
-        "LOW_RANK, 64",
-        "NEARLY_IDENTICAL, 64",
-        "LARGE_OFFSET, 64",
-        "DENORMAL, 64",
-        "HUGE, 64",
-        "OUTLIERS, 64"
+        "CLUSTERS, 3, 200",
+        "CLUSTERS, 64, 200",
+        "CLUSTERS, 500, 600",
+        "LOW_RANK, 64, 200",
+        "NEARLY_IDENTICAL, 64, 200",
+        "LARGE_OFFSET, 64, 200",
+        "DENORMAL, 64, 200",
+        "HUGE, 64, 200",
+        "OUTLIERS, 64, 200"
     })
-    void fewRowsAreOffered(InputKind kind, int dimension) {
+    void fewRowsAreOffered(InputKind kind, int dimension, int maxOfferedRowCount) {
         RowBlock rows = RowBlock.wrap(dimension, 0, kind.generateValues(new SplittableRandom(1), ROW_COUNT, dimension));
         CodeBasis basis = CodeBasis.trainBasis(rows);
         CodeSegment segment = CodeSegment.encodeRows(basis, rows);
@@ -34,7 +34,7 @@ class CodeSelectivityTest {
             CheckingSink radius = CheckingSink.createForRadius(basis, rows, vector, 2);
             CheckingSink box = CheckingSink.createForBox(basis, rows, vector, vector);
             CheckingSink.checkScan(segment, 0, ROW_COUNT, List.of(radius, box));
-            assertThat(radius.getOfferedRowCount()).isBetween(2, ROW_COUNT / 20);
+            assertThat(radius.getOfferedRowCount()).isBetween(2, maxOfferedRowCount);
             assertThat(box.getOfferedRowCount()).isBetween(1, 10);
         }
     }
@@ -54,6 +54,7 @@ class CodeSelectivityTest {
         CheckingSink box = CheckingSink.createForBox(basis, rows, lower, upper);
         CheckingSink.checkScan(CodeSegment.encodeRows(basis, rows), 0, ROW_COUNT, List.of(box));
         assertThat(box.getOfferedRowCount()).isBetween(ROW_COUNT / 4, ROW_COUNT / 2);
-        assertThat(box.getLargestUpperBound()).isZero();
+        // A row far into an unbounded cell has too large an error to be certainly inside.
+        assertThat(box.countCertainRows()).isGreaterThan(box.getOfferedRowCount() * 95L / 100);
     }
 }

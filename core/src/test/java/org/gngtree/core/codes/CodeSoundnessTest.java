@@ -93,7 +93,6 @@ public class CodeSoundnessTest {
         CodeBasis basis = CodeBasis.fromBytes(CodeBasis.trainBasis(rows).toBytes());
         byte[] bytes = CodeSegment.encodeRows(basis, rows).toBytes();
         QueryGenerator generator = new QueryGenerator(random, kind, rows);
-        int rowCount = rows.getRowCount();
         List<CheckingSink> sinks = new ArrayList<>();
         for (int index = 0; index < 6; index++) {
             int k = random.nextInt(1, Math.min(rowCount, 20) + 1);
