@@ -71,6 +71,10 @@ final class CheckingSink implements CandidateSink {
         }
     }
 
+    long countCertainRows() {
+        return upperBounds.stream().filter(upperBound -> upperBound == 0).count();
+    }
+
     int getOfferedRowCount() {
         return offeredRows.cardinality();
     }
