@@ -13,7 +13,7 @@ from typing import Any
 import faiss
 import numpy as np
 
-BATCH_SIZE = 60
+BATCH_SIZE = 256
 MIN_PHASE_SECONDS = 2
 # Faiss computes distances in float32, so its answers can differ at the boundary.
 MIN_SHARED_HIT_FRACTION = 0.98
@@ -49,7 +49,7 @@ def time_passes(run_pass: Callable[[], list[np.ndarray]]) -> tuple[list[np.ndarr
 
 def search_query(index: faiss.IndexFlatL2, vector: np.ndarray, query: dict[str, Any]) -> np.ndarray:
     ids: np.ndarray = (
-        index.search(vector, query["k"])[1][0] if "k" in query else index.range_search(vector, query["radius"] ** 2)[2]
+        index.search(vector, query["k"])[1][0] if "k" in query else index.range_search(vector, query["squared_radius"])[2]
     )
     return ids
 
@@ -65,6 +65,8 @@ def main() -> None:
     rows_path, report_path = map(Path, sys.argv[1:])
     row_count, dimension = map(int, np.fromfile(rows_path, dtype="<u4", count=2))
     faiss.omp_set_num_threads(1)
+    # Above this threshold Faiss uses BLAS, which is faster for a batch. Its unit is queries or query values, by version.
+    faiss.cvar.distance_compute_blas_threshold = min(2 * dimension, BATCH_SIZE - 1)
     index = faiss.IndexFlatL2(dimension)
     index.add(np.fromfile(rows_path, dtype="<f4", offset=8).reshape(row_count, dimension))
     results = [result for result in json.loads(report_path.read_text()) if "vector" in result["queries"][0]]

@@ -5,24 +5,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.local.LocalIndex;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.Hits;
+import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
-import org.gngtree.core.search.SearchTask;
 import org.gngtree.core.search.ShardRouter;
-import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.shard.Manifest;
-import org.gngtree.core.shard.Shard;
+import org.gngtree.core.shard.ShardIndex;
 
 /** A local index that is searched on one thread, whole or in the steps of a cluster, and the work of those searches. */
 final class BenchmarkIndex {
-    private final List<Shard> shards = new ArrayList<>();
+    private final List<ShardIndex> shards = new ArrayList<>();
+    private final Map<ShardIndex, RowFile> rowFiles = new HashMap<>();
     private final AtomicLong pageCount = new AtomicLong();
     private final ShardRouter router;
     private final int workerCount;
@@ -32,17 +38,19 @@ final class BenchmarkIndex {
     private long selectedShardCount;
 
     /** @param workerCount the workers among which the shards are dealt in turn, or 0 to search without the router */
-    BenchmarkIndex(Path directory, boolean residentCodes, int workerCount) throws IOException {
+    BenchmarkIndex(Path directory, int workerCount) throws IOException {
         this.workerCount = workerCount;
         Path manifestPath = LocalIndex.getManifestPath(directory);
         Manifest manifest = Manifest.fromBytes(Files.readAllBytes(manifestPath));
         router = new ShardRouter(manifest);
         long startNanos = System.nanoTime();
         for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
-            shards.add(Shard.open(
-                    new CountingSource(FileByteSource.open(LocalIndex.getIndexPath(directory, shard)), pageCount),
-                    LocalIndex.INSTANCE_ID,
-                    residentCodes));
+            try (ByteSource source = FileByteSource.open(LocalIndex.getIndexPath(directory, shard))) {
+                shards.add(ShardIndex.open(source, LocalIndex.INSTANCE_ID));
+            }
+            ByteSource rowSource =
+                    new CountingSource(FileByteSource.open(LocalIndex.getRowFilePath(directory, shard)), pageCount);
+            rowFiles.put(shards.getLast(), RowFile.open(rowSource, LocalIndex.INSTANCE_ID, manifest.getSummary(shard)));
         }
         System.out.printf(
                 "opened %d shards of %d subtrees in %.2f s; %d rows/leaf; %.1f bytes/row in memory; manifest %d KiB%n",
@@ -50,7 +58,7 @@ final class BenchmarkIndex {
                 manifest.getUpperTree().getSubtreeNodeIds().length,
                 (System.nanoTime() - startNanos) / 1e9,
                 manifest.getRowCount() / manifest.getLeafCount(),
-                (double) shards.stream().mapToLong(Shard::getMemoryBytes).sum() / manifest.getRowCount(),
+                (double) shards.stream().mapToLong(ShardIndex::getMemoryBytes).sum() / manifest.getRowCount(),
                 Files.size(manifestPath) / 1024);
     }
 
@@ -63,7 +71,7 @@ final class BenchmarkIndex {
                     .map(query -> createTask(allShards, query, Double.POSITIVE_INFINITY, -1))
                     .toList());
         }
-        List<SearchTask> tasks = new ArrayList<>();
+        List<IndexTask> tasks = new ArrayList<>();
         List<BitSet> selections = new ArrayList<>();
         long startNanos = System.nanoTime();
         for (Query query : queries) {
@@ -88,7 +96,7 @@ final class BenchmarkIndex {
             throws IOException {
         List<List<Hits>> replies = new ArrayList<>(List.of(seedHits));
         for (int worker = 0; worker < workerCount; worker++) {
-            List<SearchTask> tasks = new ArrayList<>();
+            List<IndexTask> tasks = new ArrayList<>();
             for (int index = 0; index < queries.size(); index++) {
                 Query query = queries.get(index);
                 tasks.add(createTask(
@@ -106,8 +114,8 @@ final class BenchmarkIndex {
     }
 
     /** @param worker the worker whose part of {@code selection} is searched, or -1 for all of it */
-    private SearchTask createTask(BitSet selection, Query query, double bound, int worker) {
-        List<Shard> selected = new ArrayList<>();
+    private IndexTask createTask(BitSet selection, Query query, double bound, int worker) {
+        List<ShardIndex> selected = new ArrayList<>();
         BitSet indexes = new BitSet();
         for (int shard = Math.max(0, worker); shard < shards.size(); shard += worker < 0 ? 1 : workerCount) {
             if (selection.get(shard)) {
@@ -115,16 +123,25 @@ final class BenchmarkIndex {
                 indexes.set(shard);
             }
         }
-        return SearchTask.create(selected, query, bound).withRouter(router, indexes);
+        return IndexTask.create(selected, query, bound).withRouter(router, indexes);
     }
 
-    private List<Hits> runTasks(List<SearchTask> tasks) throws IOException {
+    private List<Hits> runTasks(List<IndexTask> tasks) throws IOException {
         List<Hits> answers = new ArrayList<>();
-        for (SearchResult result : ShardSearcher.runTasks(tasks)) {
+        for (SearchResult result : BatchSearch.run(tasks, this::measureRows)) {
             counts.addCounts(result.counts());
             answers.add(Objects.requireNonNull(result.hits()));
         }
         return answers;
+    }
+
+    private List<double[]> measureRows(List<RowRequest> requests) throws IOException {
+        List<double[]> measurements = new ArrayList<>();
+        for (RowRequest request : requests) {
+            measurements.add(
+                    Objects.requireNonNull(rowFiles.get(request.shard())).measureRows(request));
+        }
+        return measurements;
     }
 
     void resetWork() {
@@ -137,7 +154,7 @@ final class BenchmarkIndex {
 
     /** Describes the mean work of the {@code queryCount} queries since {@link #resetWork}. */
     String describeWork(int queryCount) {
-        String work = "%5d reads, %5d pages; rows: %8d filtered, %6d compared"
+        String work = "%5d requests, %5d pages; rows: %8d filtered, %6d compared"
                 .formatted(
                         counts.getReadCount() / queryCount,
                         pageCount.get() / queryCount,

@@ -10,15 +10,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.local.LocalBuilder;
+import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
 import org.gngtree.formats.VectorFiles;
@@ -37,8 +38,6 @@ public final class ShardBenchmark implements Callable<Integer> {
     /** The JIT compiler shares the core, so a phase in which it worked longer than this is repeated. */
     private static final long MAX_COMPILE_MILLIS = 100;
 
-    private static final int BATCH_SIZE = 60;
-
     @Option(names = "--directory", required = true, description = "The index of the input; built if it does not exist.")
     private Path directory = Path.of("");
 
@@ -55,10 +54,10 @@ public final class ShardBenchmark implements Callable<Integer> {
     private List<Path> files = new ArrayList<>();
 
     @Option(names = "--probe-count", description = "The queries per pass.")
-    private int probeCount = 120;
+    private int probeCount = 256;
 
-    @Option(names = "--non-resident", description = "Reads the codes per leaf.")
-    private boolean nonResident;
+    @Option(names = "--batch-size", description = "The queries per batch.")
+    private int batchSize = 256;
 
     @Option(names = "--workloads", split = ",", description = "The workloads to measure.")
     private List<String> workloadNames = List.of("knn-10", "knn-100", "knn-1000", "radius", "box");
@@ -84,7 +83,7 @@ public final class ShardBenchmark implements Callable<Integer> {
         RowGenerator generator = RowGenerator.create(Distribution.parse(distribution), 1, rowCount, DIMENSION, false);
         RowSource input = files.isEmpty() ? generator : VectorFiles.open(files.subList(0, 1));
         long warmUpStart = System.nanoTime();
-        ShardSearcher.warmUp();
+        BatchSearch.warmUp();
         System.out.printf(
                 "%s, %d rows, warm-up %.2f s%n",
                 Kernels.getName(), input.getRowCount(), (System.nanoTime() - warmUpStart) / 1e9);
@@ -96,7 +95,7 @@ public final class ShardBenchmark implements Callable<Integer> {
                     Runtime.getRuntime().availableProcessors(),
                     Runtime.getRuntime().maxMemory() / 2);
         }
-        BenchmarkIndex index = new BenchmarkIndex(directory, !nonResident, workerCount);
+        BenchmarkIndex index = new BenchmarkIndex(directory, workerCount);
         List<float[]> probes = createProbes(generator);
         List<WorkloadReport> reports = new ArrayList<>();
         List<FullScan> scans = new ArrayList<>();
@@ -107,7 +106,7 @@ public final class ShardBenchmark implements Callable<Integer> {
                 queries.add(Workload.parse(name).createQuery(probe, index));
             }
             Measurement single = measureQueries(name, index, queries, 1);
-            Measurement batched = measureQueries(name, index, queries, BATCH_SIZE);
+            Measurement batched = measureQueries(name, index, queries, batchSize);
             List<Hits> answers = single.answers;
             if (!batched.answers.equals(answers)) {
                 throw new IllegalStateException("the answers of workload " + name + " differ in batches");
@@ -142,7 +141,11 @@ public final class ShardBenchmark implements Callable<Integer> {
         List<float[]> probes = new ArrayList<>();
         if (!files.isEmpty()) {
             VectorFiles.open(files.subList(1, 2)).readBlocks(1, block -> probes.add(block.getValues()));
-            return probes.stream().limit(probeCount).toList();
+            // Consecutive rows of a file are often similar, which would favour batches.
+            int stride = Math.max(1, probes.size() / probeCount);
+            return IntStream.range(0, Math.min(probeCount, probes.size()))
+                    .mapToObj(index -> probes.get(index * stride))
+                    .toList();
         }
         for (int probe = 0; probe < probeCount; probe++) {
             probes.add(new float[DIMENSION]);
@@ -165,7 +168,7 @@ public final class ShardBenchmark implements Callable<Integer> {
         int passCount = millis.length / Math.ceilDiv(queries.size(), batchSize);
         double meanMillis = Arrays.stream(millis).sum() / passCount / queries.size();
         System.out.printf(
-                "%-8s batch %2d: %6.2f ms/query, p50 %6.2f, p99 %6.2f; %4d hits, %s%n",
+                "%-8s batch %3d: %6.2f ms/query, p50 %6.2f, p99 %6.2f; %4d hits, %s%n",
                 name,
                 batchSize,
                 meanMillis,

@@ -134,17 +134,6 @@ public record Region(Hyperbox box, float[] centre, double radius) {
         return Math.max(ballGap * ballGap, boxDistance) * ROUND_DOWN;
     }
 
-    /**
-     * Removes the rounding margin from the result of {@link #computeLowerBound} where that can raise it to {@code limit}.
-     * The bound of identical rows is then their exact distance, so a tie with the k-th hit can be decided by id.
-     */
-    public double tightenLowerBound(float[] vector, double lowerBound, double limit) {
-        return lowerBound * ROUND_UP * ROUND_UP < limit
-                ? lowerBound
-                : Math.max(
-                        lowerBound, ReferenceDistance.computeSquaredBoxDistance(vector, box.lower(), box.upper(), 0));
-    }
-
     /** Returns false only if no row of this region lies in {@code queryBox}. */
     public boolean intersectsBox(Hyperbox queryBox) {
         if (!BoxBounds.intersectsBox(queryBox, box)) {

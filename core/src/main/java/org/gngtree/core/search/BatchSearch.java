@@ -20,6 +20,10 @@ public final class BatchSearch {
 
     private static final int MIN_TASK_CANDIDATE_COUNT = 1024;
     private static final int MAX_TASK_CANDIDATE_COUNT = 32_768;
+
+    /** A kNN task has a lower limit, to which each hit adds. */
+    private static final int MAX_KNN_CANDIDATE_COUNT = 8192;
+
     private static final int CANDIDATES_PER_KNN_HIT = 8;
 
     private final List<TaskSearch> searches = new ArrayList<>();
@@ -34,8 +38,10 @@ public final class BatchSearch {
 
     /** Returns the most rows that one of {@code taskCount} tasks holds as candidates, and so requests in one round. */
     public static int getMaxCandidateCount(Query query, int taskCount) {
-        return Math.clamp(BATCH_CANDIDATE_COUNT / taskCount, MIN_TASK_CANDIDATE_COUNT, MAX_TASK_CANDIDATE_COUNT)
-                + (query instanceof Query.Knn knn ? CANDIDATES_PER_KNN_HIT * knn.k() : 0);
+        int share = Math.clamp(BATCH_CANDIDATE_COUNT / taskCount, MIN_TASK_CANDIDATE_COUNT, MAX_TASK_CANDIDATE_COUNT);
+        return query instanceof Query.Knn knn
+                ? Math.min(share, MAX_KNN_CANDIDATE_COUNT) + CANDIDATES_PER_KNN_HIT * knn.k()
+                : share;
     }
 
     /** Returns one result per task. */

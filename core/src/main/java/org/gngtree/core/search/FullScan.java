@@ -5,12 +5,10 @@ import org.gngtree.core.data.RowBlock;
 /** The reference answer: evaluates a query on every row, without an index or a filter. Not thread-safe. */
 public final class FullScan {
     private final Query query;
-    private final QueryShape shape;
     private final HitCollector collector;
 
     public FullScan(Query query) {
         this.query = query;
-        this.shape = QueryShape.of(query);
         this.collector = new HitCollector(query);
     }
 
@@ -18,7 +16,7 @@ public final class FullScan {
     public void addRows(RowBlock rows) {
         query.checkDimension(rows.getDimension());
         for (int row = 0; row < rows.getRowCount(); row++) {
-            collector.offerHit(rows.getIds()[row], shape.measureRow(rows.getValues(), row * rows.getDimension()));
+            collector.offerHit(rows.getIds()[row], query.measureRow(rows.getValues(), row * rows.getDimension()));
         }
     }
 

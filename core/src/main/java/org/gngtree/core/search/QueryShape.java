@@ -2,11 +2,8 @@ package org.gngtree.core.search;
 
 import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeProbe;
-import org.gngtree.core.filter.BallFilter;
 import org.gngtree.core.filter.BoxBounds;
-import org.gngtree.core.filter.BoxFilter;
 import org.gngtree.core.filter.Halfspace;
-import org.gngtree.core.filter.LeafFilter;
 import org.gngtree.core.filter.ReferenceDistance;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.shard.ExactRows;
@@ -25,9 +22,6 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
         };
     }
 
-    /** Returns the reference distance of the row at {@code values[offset]}. */
-    double measureRow(float[] values, int offset);
-
     RegionDistance measureRegion(Region region);
 
     /** Returns the origin of the half-spaces that {@link #measureHalfspace} takes. */
@@ -38,11 +32,6 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
 
     /** Returns at most the distance of every row in {@code halfspace}. */
     double measureHalfspace(Halfspace halfspace);
-
-    /** See {@link Region#tightenLowerBound}. */
-    double tightenLowerBound(Region region, double lowerBound, double limit);
-
-    LeafFilter createFilter();
 
     /** Returns at most the distance of every row in {@code nodeBox}, without a rounding margin near {@code limit}. */
     double measureBox(Hyperbox nodeBox, double limit);
@@ -75,24 +64,9 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
         }
 
         @Override
-        public double measureRow(float[] values, int offset) {
-            return ReferenceDistance.computeSquaredDistance(vector, values, offset);
-        }
-
-        @Override
         public RegionDistance measureRegion(Region region) {
             double centreDistance = region.estimateCentreDistance(vector);
             return new RegionDistance(region.computeLowerBound(vector, centreDistance), centreDistance);
-        }
-
-        @Override
-        public double tightenLowerBound(Region region, double lowerBound, double limit) {
-            return region.tightenLowerBound(vector, lowerBound, limit);
-        }
-
-        @Override
-        public LeafFilter createFilter() {
-            return new BallFilter(vector);
         }
 
         @Override
@@ -148,29 +122,8 @@ sealed interface QueryShape extends ExactRows.AxisTerm {
         }
 
         @Override
-        public double measureRow(float[] values, int offset) {
-            for (int axis = 0; axis < box.lower().length; axis++) {
-                float value = values[offset + axis];
-                if (value < box.lower()[axis] || value > box.upper()[axis]) {
-                    return Double.POSITIVE_INFINITY;
-                }
-            }
-            return 0;
-        }
-
-        @Override
         public RegionDistance measureRegion(Region region) {
             return new RegionDistance(region.intersectsBox(box) ? 0 : Double.POSITIVE_INFINITY, 0);
-        }
-
-        @Override
-        public double tightenLowerBound(Region region, double lowerBound, double limit) {
-            return lowerBound;
-        }
-
-        @Override
-        public LeafFilter createFilter() {
-            return new BoxFilter(box);
         }
 
         @Override

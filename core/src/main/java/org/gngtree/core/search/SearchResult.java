@@ -3,7 +3,7 @@ package org.gngtree.core.search;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a {@link SearchTask}.
+ * The outcome of a {@link IndexTask}.
  *
  * @param hits null if the task was cancelled
  */

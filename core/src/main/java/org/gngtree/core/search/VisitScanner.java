@@ -86,7 +86,7 @@ final class VisitScanner {
         search.getCounts().countFilteredRows(leaf.rowCount());
         if (candidates.canAccept(
                 leaf.minId(), leaf.maxId(), shape.measureBox(rows.getInlierBox(), candidates.getLimit()))) {
-            search.getCounts().countDecodedRows(rows.measureInliers(shape, consumer));
+            search.getCounts().countDecodedRows(rows.measureInliers(shape, candidates.getLimit(), consumer));
         }
         search.getCounts().countDecodedRows(rows.measureOutliers(shape, consumer));
     }

@@ -16,12 +16,12 @@ final class ExactRowEncoder {
     /** Equal rows are tried first: their box is a point, so a search decides ties by id without comparing them. */
     private static final int[] STEP_LIMITS = {0, MAX_STEP_COUNT};
 
-    /** Exact rows take little more space than the codes that they replace. */
-    private static final int MAX_BITS_PER_VALUE = 7;
+    /** With this many rows per outlier, the outliers take about the space of the codes of all rows. */
+    private static final int MIN_ROWS_PER_OUTLIER = 5;
 
     private ExactRowEncoder() {}
 
-    /** Returns the result of {@link ExactRows#toBytes} for the rows of a leaf, or null if it would be too large. */
+    /** Returns the result of {@link ExactRows#toBytes} for the rows of a leaf, or null if too many are outliers. */
     static byte @Nullable [] encodeRows(RowBlock rows) {
         for (int stepLimit : STEP_LIMITS) {
             int referenceRow = findReferenceRow(rows, stepLimit);
@@ -62,16 +62,12 @@ final class ExactRowEncoder {
                 outlierOffsets.add(offset);
             }
         }
-        Hyperbox box = Hyperbox.ofRows(inliers, 0, inliers.getRowCount());
-        int outlierValueCount = outliers.getRowCount() * dimension;
-        long bitCount = (long) OffsetRows.computeWordCount(box, inliers.getRowCount()) * Long.SIZE
-                + (long) outlierValueCount * Float.SIZE;
-        return bitCount > (long) MAX_BITS_PER_VALUE * rows.getRowCount() * dimension
+        return outliers.getRowCount() * MIN_ROWS_PER_OUTLIER > rows.getRowCount()
                 ? null
                 : new ExactRows(
-                        OffsetRows.encodeRows(inliers, box),
+                        OffsetRows.encodeRows(inliers, Hyperbox.ofRows(inliers, 0, inliers.getRowCount())),
                         outlierOffsets.build().toArray(),
-                        Arrays.copyOf(outliers.getValues(), outlierValueCount));
+                        Arrays.copyOf(outliers.getValues(), outliers.getRowCount() * dimension));
     }
 
     private static boolean areRowsNear(RowBlock rows, int row, int otherRow, int stepLimit) {

@@ -23,25 +23,35 @@ public final class ExactRows {
 
     /** Returns the smallest box that contains the inliers. */
     public Hyperbox getInlierBox() {
-        return inliers.box();
+        return inliers.getBox();
     }
 
-    /** Passes each inlier, in row order, with the sum of the terms of its values, added in axis order. Returns their count. */
-    public int measureInliers(AxisTerm term, RowConsumer consumer) {
-        int offset = 0;
-        int outlier = 0;
-        for (double sum : inliers.sumTerms(term)) {
-            for (; outlier < outlierOffsets.length && outlierOffsets[outlier] == offset; outlier++) {
-                offset++;
+    /**
+     * Passes the inliers with the sum of the terms of their values, added in axis order. It may omit those with a sum above
+     * {@code limit}. Returns the number of inliers.
+     */
+    public int measureInliers(AxisTerm term, double limit, RowConsumer consumer) {
+        inliers.measureRows(term, limit, (inlier, sum) -> consumer.acceptRow(findInlierOffset(inlier), sum));
+        return inliers.getRowCount();
+    }
+
+    /** Counts the preceding outliers by binary search; {@code outlierOffsets[i] - i} inliers precede outlier i. */
+    private int findInlierOffset(int inlier) {
+        int low = 0;
+        for (int high = outlierOffsets.length; low < high; ) {
+            int middle = (low + high) / 2;
+            if (outlierOffsets[middle] - middle <= inlier) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
-            consumer.acceptRow(offset++, sum);
         }
-        return inliers.rowCount();
+        return inlier + low;
     }
 
-    /** Like {@link #measureInliers}, for the other rows. */
+    /** Like {@link #measureInliers}, for all other rows. */
     public int measureOutliers(AxisTerm term, RowConsumer consumer) {
-        int dimension = inliers.box().lower().length;
+        int dimension = inliers.getBox().lower().length;
         for (int outlier = 0; outlier < outlierOffsets.length; outlier++) {
             double sum = 0;
             for (int axis = 0; axis < dimension; axis++) {

@@ -15,9 +15,9 @@ import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.shard.ShardWriter;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
@@ -98,7 +98,7 @@ class RowFileTest {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         RowFileWriter.write(output, INSTANCE_ID, subtrees);
         return new TestShard(
-                ShardWriter.write(OutputStream.nullOutputStream(), "index", subtrees), allRows, output.toByteArray());
+                IndexWriter.write(OutputStream.nullOutputStream(), "index", subtrees), allRows, output.toByteArray());
     }
 
     private record TestShard(ShardSummary summary, RowBlock rows, byte[] bytes) {

@@ -61,6 +61,28 @@ class ExactSearchTest {
         checkIndex(random, kind, rows, kind.ordinal() % 5 == 4 ? TreeParameters.MAX_LEAF_SIZE : 1024, rowCount);
     }
 
+    /** Each axis has its own spread of up to 63 float32 values, across zero, a power of two or the largest value. */
+    @ParameterizedTest
+    @EnumSource(names = {"CLUSTERS", "LATTICE", "WHOLE_RANGE", "EXTREME_VALUES"})
+    void answersEqualTheScanAmongNearDuplicates(InputKind kind) throws IOException {
+        for (int dimension : DIMENSIONS) {
+            float[] values = kind.generateValues(random, 700, dimension);
+            int[] spreads = random.ints(dimension, 0, 7)
+                    .map(bitCount -> (1 << bitCount) - 1)
+                    .toArray();
+            for (int index = dimension; index < values.length; index++) {
+                if (index / dimension % 50 != 0) {
+                    float direction = random.nextBoolean() ? Float.MAX_VALUE : -Float.MAX_VALUE;
+                    values[index] = values[index % dimension];
+                    for (int step = random.nextInt(spreads[index % dimension] + 1); step > 0; step--) {
+                        values[index] = Math.nextAfter(values[index], direction);
+                    }
+                }
+            }
+            checkIndex(random, kind, RowBlock.wrap(dimension, 0, values), dimension % 2 == 0 ? 70 : 1024, 700);
+        }
+    }
+
     /** Builds an index with random parameters, checks random queries on it, and returns it. */
     static TestIndex checkAnswers(SplittableRandom random, InputKind kind, int rowCount, int dimension)
             throws IOException {

@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.TestIndex;
-import org.gngtree.core.tree.Subtree;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,9 +75,7 @@ class VectorWidthTest {
             RouterSoundnessTest.checkPlanes(random, kind, 200);
             for (int dimension : new int[] {3, 21, 64}) {
                 TestIndex index = ExactSearchTest.checkAnswers(random, kind, 700, dimension);
-                for (List<Subtree> subtrees : index.subtrees()) {
-                    digest.update(TestSearch.writeFile(subtrees));
-                }
+                index.files().forEach(digest::update);
                 digest.update(index.manifest().toBytes());
             }
         }

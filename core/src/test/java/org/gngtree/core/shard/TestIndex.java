@@ -13,10 +13,6 @@ import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.rows.RowFileWriter;
-import org.gngtree.core.search.Hits;
-import org.gngtree.core.search.Query;
-import org.gngtree.core.search.SearchTask;
-import org.gngtree.core.search.ShardSearcher;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
@@ -75,21 +71,6 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
 
     public static RowBlock generateRows(InputKind kind, int rowCount, int dimension) {
         return RowBlock.wrap(dimension, 0, kind.generateValues(new SplittableRandom(1), rowCount, dimension));
-    }
-
-    /** Returns the answer over {@code shards}, without a router or a bound. */
-    public static Hits searchShards(List<Shard> shards, Query query) throws IOException {
-        return ShardSearcher.runTask(SearchTask.create(shards, query, Double.POSITIVE_INFINITY));
-    }
-
-    public List<Shard> openShards(boolean residentCodes) throws IOException {
-        List<Shard> shards = new ArrayList<>();
-        for (List<Subtree> shardSubtrees : subtrees) {
-            ByteArrayOutputStream file = new ByteArrayOutputStream();
-            ShardWriter.write(file, INSTANCE_ID, shardSubtrees);
-            shards.add(Shard.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, residentCodes));
-        }
-        return shards;
     }
 
     public List<String> verifyShards() throws IOException {
