@@ -41,4 +41,7 @@ interface BlockKernels {
 
     /** Returns the mask of the lanes whose coordinate on an input axis is outside the interval by more than their error. */
     long findOutsideLanes(CodeBasis basis, int axis, float[] rotated, float lower, float upper, float[] errors);
+
+    /** Stores each lane's squared distance from {@code point}. */
+    void measureLanes(float[] rotated, float[] point, float[] squaredDistances);
 }

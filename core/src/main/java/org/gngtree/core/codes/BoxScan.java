@@ -61,6 +61,10 @@ final class BoxScan extends ProbeScan {
     @Override
     void offerRows(int blockInTile, long rows) {
         int firstRow = tile.getFirstRow() + blockInTile * BLOCK_ROW_COUNT;
+        if (!sink.acceptsRows(
+                firstRow + Long.numberOfTrailingZeros(rows), firstRow + Long.SIZE - Long.numberOfLeadingZeros(rows))) {
+            return;
+        }
         for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
             int row = Long.numberOfTrailingZeros(remaining);
             errors[BlockKernels.getLane(row)] = addMargin(tile.segment.getError(firstRow + row));

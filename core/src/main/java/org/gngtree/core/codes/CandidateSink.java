@@ -13,4 +13,9 @@ public interface CandidateSink {
 
     /** Receives, for statistics, the number of rows that the boxes of their blocks did not exclude. */
     default void countScannedRows(int rowCount) {}
+
+    /** Returns false if no row from {@code firstRow} below {@code endRow} is needed. A box scan asks before it decodes a block. */
+    default boolean acceptsRows(int firstRow, int endRow) {
+        return true;
+    }
 }

@@ -51,11 +51,11 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
     private void offerSlices(long slices, int firstRow, int endRow) {
         for (long remaining = slices; remaining != 0; ) {
             int block = findFirstBlock(remaining);
+            int maxSum = filter.computeMaxSum(getRadius());
             long rows = 0;
             for (; findFirstBlock(remaining) == block; remaining &= remaining - 1) {
                 int row = Long.numberOfTrailingZeros(remaining) * SLICE_ROW_COUNT;
-                rows |= ScanKernels.SELECTED.selectSums(tile.sums, row, ScanKernels.MAX_SUM - 1)
-                        << (row % BLOCK_ROW_COUNT);
+                rows |= ScanKernels.SELECTED.selectSums(tile.sums, row, maxSum) << (row % BLOCK_ROW_COUNT);
             }
             offerRows(
                     block,

@@ -53,6 +53,15 @@ final class ScalarBlockKernels implements BlockKernels {
         return lanes;
     }
 
+    @Override
+    public void measureLanes(float[] rotated, float[] point, float[] squaredDistances) {
+        Arrays.fill(squaredDistances, 0);
+        for (int index = 0; index < rotated.length; index++) {
+            float difference = rotated[index] - point[index / BLOCK_ROW_COUNT];
+            squaredDistances[index % BLOCK_ROW_COUNT] += difference * difference;
+        }
+    }
+
     private static void addMultiple(float[] columns, int axis, float weight, float[] sums, int offset) {
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane++) {
             sums[offset + lane] = Math.fma(columns[axis * BLOCK_ROW_COUNT + lane], weight, sums[offset + lane]);

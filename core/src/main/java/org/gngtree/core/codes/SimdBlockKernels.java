@@ -152,4 +152,22 @@ final class SimdBlockKernels implements BlockKernels {
                         .toLong()
                 << lane;
     }
+
+    @Override
+    public void measureLanes(float[] rotated, float[] point, float[] squaredDistances) {
+        for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += 2 * LANE_COUNT) {
+            FloatVector lowSum = FloatVector.zero(FLOATS);
+            FloatVector highSum = lowSum;
+            for (int axis = 0; axis < rotated.length / BLOCK_ROW_COUNT; axis++) {
+                FloatVector coordinate = FloatVector.broadcast(FLOATS, point[axis]);
+                int offset = axis * BLOCK_ROW_COUNT + lane;
+                FloatVector low = coordinate.sub(FloatVector.fromArray(FLOATS, rotated, offset));
+                FloatVector high = coordinate.sub(FloatVector.fromArray(FLOATS, rotated, offset + LANE_COUNT));
+                lowSum = low.fma(low, lowSum);
+                highSum = high.fma(high, highSum);
+            }
+            lowSum.intoArray(squaredDistances, lane);
+            highSum.intoArray(squaredDistances, lane + LANE_COUNT);
+        }
+    }
 }

@@ -73,8 +73,18 @@ final class TableFilter {
             filledStageCount = 0;
             fillTables(0, 0);
         }
+        threshold = computeThreshold(safeRadius);
+    }
+
+    /** Returns the largest sum that {@link #filterRows} gave a row within {@code radius}, which may have shrunk since. */
+    int computeMaxSum(double radius) {
+        int reduction = isBounded ? threshold - computeThreshold(radius + computeMargin(radius)) : 0;
+        return MAX_SUM - 1 - Math.max(0, reduction);
+    }
+
+    private int computeThreshold(double safeRadius) {
         double scaledRadius = SCALED_RADIUS * safeRadius / tableRadius;
-        threshold = (int) (scaledRadius * scaledRadius);
+        return (int) (scaledRadius * scaledRadius);
     }
 
     /** Returns the slices of the blocks of a tile whose boxes intersect the ball. Tiles must be passed in ascending order. */

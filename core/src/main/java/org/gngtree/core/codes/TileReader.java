@@ -14,6 +14,8 @@ final class TileReader {
     final CodeSegment segment;
     /** The current probe's sum of table entries for each row. */
     final byte[] sums = new byte[TILE_ROW_COUNT];
+    /** The current probe's squared distance from each lane of a decoded block. */
+    final float[] squaredDistances = new float[BLOCK_ROW_COUNT];
 
     private final byte[][] unpackedCodes;
     private final long[] loadedSlices;
@@ -60,7 +62,8 @@ final class TileReader {
             int offset = block * segment.getBlockSize(stage);
             if (isPacked) {
                 ScanKernels.SELECTED.unpackBlock(segment.columns[tile], stage, offset, codes);
-            } else if (PF) {
+            } else if (BLOCK_SLICE_COUNT > 1) {
+                // Narrow vectors execute too many instructions per cache line to reach the next misses by themselves.
                 prefetchBlock(codes, offset);
             }
             loadedSlices[stage] |= getSlicesOfBlock(block);
@@ -68,7 +71,6 @@ final class TileReader {
         return codes;
     }
 
-    static final boolean PF = !Boolean.getBoolean("nopf");
     /** Reads a byte of each cache line, so that the misses of many blocks overlap. Java has no prefetch instruction. */
     private void prefetchBlock(byte[] codes, int offset) {
         for (int column = 0; column < STAGE_AXIS_COUNT; column++) {

@@ -2,6 +2,9 @@ package org.gngtree.core.codes;
 
 /** Bounds the distances from a vector by the triangle inequality: the distance to a row's decoded point, plus or minus its error. */
 final class VectorScan extends ProbeScan {
+    /** From this many rows on, decoding the whole block is faster. */
+    private static final int MIN_DENSE_ROW_COUNT = 12;
+
     private final double inverseScale;
 
     VectorScan(TileReader tile, CandidateSink sink, float[] vector) {
@@ -16,16 +19,23 @@ final class VectorScan extends ProbeScan {
 
     @Override
     void offerRows(int blockInTile, long rows) {
+        boolean isDense = Long.bitCount(rows) >= MIN_DENSE_ROW_COUNT;
+        if (isDense) {
+            BlockKernels.SELECTED.measureLanes(tile.decodeBlock(blockInTile), filter.point, tile.squaredDistances);
+        }
         for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
-            offerRow(blockInTile * CodeSegment.BLOCK_ROW_COUNT + Long.numberOfTrailingZeros(remaining));
+            int rowInBlock = Long.numberOfTrailingZeros(remaining);
+            int rowInTile = blockInTile * CodeSegment.BLOCK_ROW_COUNT + rowInBlock;
+            float squaredEstimate = isDense
+                    ? tile.squaredDistances[BlockKernels.getLane(rowInBlock)]
+                    : ScanKernels.SELECTED.measurePositions(
+                            tile.segment.grid, tile.readPositions(rowInTile), filter.point);
+            offerRow(tile.getFirstRow() + rowInTile, Math.sqrt(squaredEstimate));
         }
     }
 
-    private void offerRow(int rowInTile) {
-        int row = tile.getFirstRow() + rowInTile;
+    private void offerRow(int row, double estimate) {
         double error = tile.segment.getError(row);
-        double estimate = Math.sqrt(
-                ScanKernels.SELECTED.measurePositions(tile.segment.grid, tile.readPositions(rowInTile), filter.point));
         error += filter.computeMargin(estimate + error);
         double lower = estimate > error ? (estimate - error) * inverseScale : 0;
         if (lower * lower <= sink.getLimit()) {
