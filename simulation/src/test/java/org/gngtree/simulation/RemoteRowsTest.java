@@ -1,6 +1,7 @@
 package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +134,61 @@ class RemoteRowsTest {
     }
 
     @Test
+    void workersThatMissedThePublicationAnswerWithoutACoordinator() {
+        scripted.runScenario(() -> {
+            long buildId = publishFirstVersion();
+            SimulatedNode receiver = cluster.getNode("worker-0");
+            List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !node.equals(receiver));
+            Runnable recovery = scenario.isolateFromCoordinators(others);
+
+            QueryRequest request = scripted.queries.createFullRadiusQuery().withMinVersion(1L);
+            scenario.requireAnswer(receiver, request);
+
+            assertThat(others)
+                    .anyMatch(node ->
+                            scripted.queries.sendQuery(node, request, false, 1).isPresent());
+            recovery.run();
+            scripted.builds.awaitBuild(buildId);
+        });
+    }
+
+    @Test
+    void onlyFirstReplicasLoadTheirIndexBeforeThePublication() {
+        scripted.runScenario(() -> {
+            long buildId = publishFirstVersion();
+            long firstReplicaBytes = scenario.sumResidentBytes();
+
+            scripted.builds.awaitBuild(buildId);
+            scripted.client.sleep(Duration.ofSeconds(3));
+
+            assertThat(scenario.sumResidentBytes()).isPositive().isEqualTo(3 * firstReplicaBytes);
+        });
+    }
+
+    /** The workers reach the receiving coordinator, but not each other. */
+    @Test
+    void deadlineEndsAQueryThatWaitsForRows() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            Runnable recovery = cluster.getNetwork()
+                    .addPartition((source, target) -> cluster.getNode(source).isWorker()
+                            && cluster.getNode(target).isWorker());
+            QueryRequest request = scripted.queries.createFullRadiusQuery().withTimeout(0.5);
+
+            assertThatThrownBy(() -> scripted.client.callNode(
+                            cluster.getNode("coordinator-0"), api -> api.runQuery(scripted.dataset.getName(), request)))
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED));
+
+            scripted.client.sleep(Duration.ofMillis(100));
+            assertThat(scenario.takeCallCount("rows.measure")).isPositive();
+            scripted.client.sleep(Duration.ofSeconds(10));
+            assertThat(scenario.takeCallCount("rows.measure")).isZero();
+            recovery.run();
+        });
+    }
+
+    @Test
     void largeQueryMeasuresAtLowPriority() {
         scripted.runScenario(() -> {
             scripted.importer.uploadFiles(40_000, /* labelled= */ false);
@@ -150,6 +206,16 @@ class RemoteRowsTest {
             scripted.dataset.recordAnswer("batch", large, answers.getLast(), 1);
             assertThat(scenario.takeCallCount("rows.measure-large")).isPositive();
         });
+    }
+
+    /** Returns the id of a build without row files, within a millisecond of the log entry that publishes its version. */
+    private long publishFirstVersion() {
+        scripted.importer.uploadFiles(RowFileScenario.ROW_COUNT, /* labelled= */ false);
+        long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.NONE);
+        while (cluster.getCommittedCatalog().requireBuild(buildId).version() == null) {
+            scripted.client.sleep(Duration.ofMillis(1));
+        }
+        return buildId;
     }
 
     private void queryDuringOutage(List<SimulatedNode> victims, boolean isSilent) {

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
@@ -18,22 +19,28 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
-import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedFile;
+import org.jspecify.annotations.Nullable;
 
 /** Six workers in three zones, a version with many shards and chunks, and a count of the calls between nodes. */
 final class RowFileScenario {
     static final int ROW_COUNT = 3000;
     static final Duration REFILL_TIMEOUT = Duration.ofSeconds(45);
 
-    final ScriptedCluster scripted = new ScriptedCluster(NodeFactory.PRODUCTION, createShape());
+    final ScriptedCluster scripted = new ScriptedCluster(this::startNode, createShape());
 
     private final SimulatedCluster cluster = scripted.cluster;
+    private final List<ClusterNode> startedNodes = new ArrayList<>();
     private final Map<String, Integer> callCounts = new TreeMap<>();
 
     RowFileScenario() {
@@ -56,10 +63,14 @@ final class RowFileScenario {
         });
     }
 
+    long submitBuild(ExecutionPlan.RowFiles rowFiles) {
+        return scripted.builds.submitBuild(
+                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, null, null, rowFiles)));
+    }
+
     /** Returns within a millisecond of the commit. */
     void buildVersion(ExecutionPlan.RowFiles rowFiles) {
-        long buildId = scripted.builds.submitBuild(
-                scripted.dataset, new BuildRequest(1L, null, 32, new ExecutionPlan(null, null, null, rowFiles)));
+        long buildId = submitBuild(rowFiles);
         while (!cluster.getCommittedCatalog().requireBuild(buildId).state().isFinal()) {
             scripted.client.sleep(Duration.ofMillis(1));
         }
@@ -119,13 +130,34 @@ final class RowFileScenario {
         scripted.convergence.awaitNodes();
         scripted.client.runWithRetries("drain", api -> api.setDraining(receiver.getName(), true, null));
         requireAnswer(receiver, scripted.queries.createFullRadiusQuery());
-        cluster.getNetwork()
-                .addPartition(
-                        (source, target) -> (source.equals(receiver.getName()) || target.equals(receiver.getName()))
-                                && !(cluster.getNode(source).isWorker()
-                                        && cluster.getNode(target).isWorker()));
+        isolateFromCoordinators(List.of(receiver));
         scripted.client.sleep(Duration.ofSeconds(10));
         return receiver;
+    }
+
+    /** Blocks all packets between the coordinators and {@code workers}, until the returned action is run. */
+    Runnable isolateFromCoordinators(List<SimulatedNode> workers) {
+        return cluster.getNetwork().addPartition((source, target) -> {
+            List<SimulatedNode> ends = List.of(cluster.getNode(source), cluster.getNode(target));
+            return ends.stream().anyMatch(workers::contains) && !ends.stream().allMatch(SimulatedNode::isWorker);
+        });
+    }
+
+    /** Returns the memory of the resident index files of all nodes. */
+    long sumResidentBytes() {
+        return startedNodes.stream()
+                .flatMap(node -> node.getMemoryBudget().listUsage().stream())
+                .filter(usage -> usage.poolName().equals("shard_cache"))
+                .mapToLong(MemoryBudget.Usage::reservedBytes)
+                .sum();
+    }
+
+    private ClusterApi startNode(
+            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        ClusterNode node = new ClusterNode(descriptor, settings, runtime, log);
+        startedNodes.add(node);
+        node.start();
+        return node.getApi();
     }
 
     private static ClusterShape createShape() {

@@ -11,7 +11,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rows.RowServices;
 import org.gngtree.cluster.rows.ShardRows;
@@ -23,7 +22,6 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
-import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchCounts;
@@ -51,9 +49,6 @@ public final class SearchService {
 
     /** A query with a small page compares few rows, but it can still read many. */
     private static final int MAX_READ_ROW_COUNT = 131_072;
-
-    /** A batch is divided among threads, which overlaps its reads. The probes of a slice share passes over the codes. */
-    private static final int MIN_SLICE_PROBE_COUNT = 6;
 
     /** The slices of one batch beyond the core count. */
     private static final int EXTRA_SLICE_COUNT = 2;
@@ -196,14 +191,12 @@ public final class SearchService {
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
         SearchQueue queue = !isInteractive ? largeQueue : tasks.size() > 1 ? batchQueue : interactiveQueue;
         queue.checkAdmission();
-        Build build = node.getCatalog().builds().get(request.build().id());
         SearchWaves plan = SearchWaves.planWaves(
                 tasks,
-                build == null
-                        ? TreeParameters.MAX_LEAF_SIZE
-                        : build.specification().leafSize(),
-                isInteractive ? getRowLimit(request) : Integer.MAX_VALUE,
-                node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT);
+                new SearchWaves.Limits(
+                        isInteractive ? getRowLimit(request) : Integer.MAX_VALUE,
+                        getMaxSliceCount(),
+                        node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT));
         return admission.startReply(purpose, plan.cost(), () -> {
             CompletableFuture<List<SearchResult>> results =
                     startSlices(plan.waves().getFirst(), queue, rows);
@@ -215,6 +208,10 @@ public final class SearchService {
         });
     }
 
+    private int getMaxSliceCount() {
+        return node.scheduler().getCoreCount() + EXTRA_SLICE_COUNT;
+    }
+
     private static List<SearchResult> concatenateResults(List<SearchResult> first, List<SearchResult> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
@@ -222,12 +219,8 @@ public final class SearchService {
     /** The future completes only after all slices that have started, because they use the open shards. */
     private CompletableFuture<List<SearchResult>> startSlices(
             List<IndexTask> tasks, SearchQueue queue, ShardRows rows) {
-        int sliceCount = Math.clamp(
-                tasks.size() / MIN_SLICE_PROBE_COUNT, 1, node.scheduler().getCoreCount() + EXTRA_SLICE_COUNT);
         CompletableFuture<List<SearchResult>> results = CompletableFuture.completedFuture(List.of());
-        for (int index = 0; index < sliceCount; index++) {
-            List<IndexTask> slice =
-                    tasks.subList(index * tasks.size() / sliceCount, (index + 1) * tasks.size() / sliceCount);
+        for (List<IndexTask> slice : SearchWaves.splitWave(tasks, getMaxSliceCount())) {
             results = results.thenCombine(
                     new SearchSlice(node, queue, rows, slice).startSearch(), SearchService::concatenateResults);
         }

@@ -3,6 +3,7 @@ package org.gngtree.cluster.query;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.cluster.rpc.ReplyAdmission;
+import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.shard.ShardIndex;
@@ -12,56 +13,81 @@ import org.gngtree.core.shard.ShardIndex;
  * hold their working memory at the same time, so waves keep it bounded however many probes a request has.
  */
 record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
-    /** The filter tables and row buffers of a task. */
+    /** The lookup tables of a task. */
     private static final int BYTES_PER_DIMENSION = 64;
 
     /** The subtrees that a task has yet to visit. */
     private static final int FIXED_TASK_BYTES = 16 << 10;
 
-    /** A kNN search reads its candidates once it has this many, plus {@link #CANDIDATES_PER_HIT} for each hit. */
-    private static final int BASE_CANDIDATE_COUNT = 8192;
+    /** A candidate's bounds, its row index and id in a request, and its measurement. */
+    private static final int BYTES_PER_CANDIDATE = 64;
 
-    private static final int CANDIDATES_PER_HIT = 32;
-
-    /** A row number and a lower bound, in arrays that double. */
-    private static final int BYTES_PER_CANDIDATE = 24;
+    /** A batch is divided among threads, which overlaps its reads. The probes of a slice share passes over the codes. */
+    private static final int MIN_SLICE_PROBE_COUNT = 6;
 
     /** The hits, their encoded form and the message. */
     private static final int REPLY_COPY_COUNT = 3;
 
-    /** @param comparedRowLimit the rows after which a range query is cancelled, at the end of a leaf */
-    static SearchWaves planWaves(List<IndexTask> tasks, int leafSize, int comparedRowLimit, long maxWaveBytes) {
-        List<List<IndexTask>> waves = new ArrayList<>();
-        long waveBytes = 0;
-        long peakBytes = 0;
-        long replyBytes = 0;
-        for (IndexTask task : tasks) {
-            long rowCount = 0;
-            for (ShardIndex shard : task.shards()) {
-                rowCount += shard.getRowCount();
+    /** Halves the waves until they fit {@code limits}, or have one task each. */
+    static SearchWaves planWaves(List<IndexTask> tasks, Limits limits) {
+        for (int waveCount = 1; ; waveCount = Math.min(tasks.size(), 2 * waveCount)) {
+            List<List<IndexTask>> waves = splitEvenly(tasks, waveCount);
+            long waveBytes = 0;
+            for (List<IndexTask> wave : waves) {
+                waveBytes = Math.max(waveBytes, estimateWaveBytes(wave, limits));
             }
-            Query query = task.query();
-            boolean isKnn = query instanceof Query.Knn;
-            long leafRowCount = Math.min(leafSize, rowCount);
-            long hitCount = Math.min(
-                    query.getMaxHitCount(), isKnn ? rowCount : Math.min(rowCount, comparedRowLimit + leafRowCount));
-            long candidateCount = Math.min(
-                    rowCount, leafRowCount + (isKnn ? BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * hitCount : 0));
-            long taskBytes = FIXED_TASK_BYTES
-                    + (long) BYTES_PER_DIMENSION * query.getDimension()
-                    + leafRowCount * Math.ceilDiv(query.getDimension(), 2)
-                    + candidateCount * BYTES_PER_CANDIDATE
-                    + hitCount * HitAccumulator.SORT_BYTES_PER_HIT;
-            if (waves.isEmpty() || waveBytes + taskBytes > maxWaveBytes) {
-                waves.add(new ArrayList<>());
-                waveBytes = 0;
+            if (waveBytes <= limits.maxWaveBytes || waveCount == tasks.size()) {
+                long replyBytes = 0;
+                for (IndexTask task : tasks) {
+                    replyBytes += countMaxHits(task, limits) * HitAccumulator.BYTES_PER_HIT;
+                }
+                long peakBytes = Math.max(replyBytes + waveBytes, REPLY_COPY_COUNT * replyBytes);
+                return new SearchWaves(waves, new ReplyAdmission.Cost(peakBytes, replyBytes));
             }
-            waves.getLast().add(task);
-            waveBytes += taskBytes;
-            peakBytes = Math.max(peakBytes, replyBytes + waveBytes);
-            replyBytes += hitCount * HitAccumulator.BYTES_PER_HIT;
         }
-        return new SearchWaves(
-                waves, new ReplyAdmission.Cost(Math.max(peakBytes, REPLY_COPY_COUNT * replyBytes), replyBytes));
     }
+
+    /** Divides {@code wave} into the slices that run at the same time. */
+    static List<List<IndexTask>> splitWave(List<IndexTask> wave, int maxSliceCount) {
+        return splitEvenly(wave, Math.clamp(wave.size() / MIN_SLICE_PROBE_COUNT, 1, maxSliceCount));
+    }
+
+    private static List<List<IndexTask>> splitEvenly(List<IndexTask> tasks, int partCount) {
+        List<List<IndexTask>> parts = new ArrayList<>();
+        for (int index = 0; index < partCount; index++) {
+            parts.add(tasks.subList(index * tasks.size() / partCount, (index + 1) * tasks.size() / partCount));
+        }
+        return parts;
+    }
+
+    private static long estimateWaveBytes(List<IndexTask> wave, Limits limits) {
+        long byteCount = 0;
+        for (List<IndexTask> slice : splitWave(wave, limits.maxSliceCount)) {
+            for (IndexTask task : slice) {
+                long candidateCount =
+                        Math.min(countRows(task), BatchSearch.getMaxCandidateCount(task.query(), slice.size()));
+                byteCount += FIXED_TASK_BYTES
+                        + (long) BYTES_PER_DIMENSION * task.query().getDimension()
+                        + candidateCount * BYTES_PER_CANDIDATE
+                        + countMaxHits(task, limits) * HitAccumulator.SORT_BYTES_PER_HIT;
+            }
+        }
+        return byteCount;
+    }
+
+    private static long countMaxHits(IndexTask task, Limits limits) {
+        long hitCount = Math.min(task.query().getMaxHitCount(), countRows(task));
+        return task.query() instanceof Query.Knn ? hitCount : Math.min(hitCount, limits.comparedRowLimit + 1L);
+    }
+
+    private static long countRows(IndexTask task) {
+        long rowCount = 0;
+        for (ShardIndex shard : task.shards()) {
+            rowCount += shard.getRowCount();
+        }
+        return rowCount;
+    }
+
+    /** The limits of one request. A range query is cancelled once it has compared more than {@code comparedRowLimit} rows. */
+    record Limits(int comparedRowLimit, int maxSliceCount, long maxWaveBytes) {}
 }

@@ -78,13 +78,9 @@ public final class ShardRows {
         }
         try {
             return Optional.of(rowFiles.readFile(
-                    name, source -> RowFile.open(source, name, request.shard().getSummary()), file -> {
-                        double[] values = new double[request.ids().length];
-                        file.visitRows(
-                                request.rowIndexes(),
-                                (index, row) -> values[index] = request.query().measureRow(row, 0));
-                        return values;
-                    }));
+                    name,
+                    source -> RowFile.open(source, name, request.shard().getSummary()),
+                    file -> file.measureRows(request)));
         } catch (IOException error) {
             // The file is now marked as damaged, which logs the error and starts its refill.
             return Optional.empty();
