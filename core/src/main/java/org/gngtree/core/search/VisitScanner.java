@@ -10,7 +10,6 @@ import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSegment;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.SegmentSpan;
-import org.gngtree.core.tree.Hyperbox;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one task's pruning tests to the nodes and rows of one {@link SubtreeVisit}. Not thread-safe. */
@@ -99,18 +98,40 @@ final class VisitScanner {
         int scannedCount = scanned == null
                 ? 0
                 : segment.countCodes(Math.max(start, scanned.firstRow()), Math.min(end, scanned.getEndRow()));
-        search.getCounts().countFilteredRows(segment.countCodes(start, end) - scannedCount);
-        return new SegmentSink(segment);
+        return new SegmentSink(segment, segment.countCodes(start, end) - scannedCount);
     }
 
     private final class SegmentSink implements CandidateSink {
         private final IndexSegment segment;
-        private @Nullable IndexNode lastLeaf;
+
+        /** Keeps a row that is scanned for another task, or for a second time, out of the counts. */
+        private int uncountedRowCount;
+
+        private int lastLeafRow = -1;
         private boolean isLeafInside;
         private boolean isLeafOutside;
 
-        SegmentSink(IndexSegment segment) {
+        SegmentSink(IndexSegment segment, int rowCount) {
             this.segment = segment;
+            uncountedRowCount = rowCount;
+        }
+
+        @Override
+        public void countScannedRows(int rowCount) {
+            int countedRowCount = Math.min(rowCount, uncountedRowCount);
+            uncountedRowCount -= countedRowCount;
+            search.getCounts().countFilteredRows(countedRowCount);
+        }
+
+        @Override
+        public boolean acceptsRows(int firstCodeIndex, int endCodeIndex) {
+            for (IndexNode leaf : segment.findLeaves(firstCodeIndex, endCodeIndex)) {
+                classifyLeaf(leaf);
+                if (!isLeafOutside && candidates.canAccept(leaf.minId(), leaf.maxId(), 0)) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         @Override
@@ -125,8 +146,8 @@ final class VisitScanner {
             if (!visit.overlapsRows(row, row + 1) || !candidates.canAccept(id, id, rowLowerBound)) {
                 return;
             }
-            if (shape instanceof QueryShape.Box box) {
-                classifyLeaf(segment.findLeaf(codeIndex), box.box());
+            if (shape instanceof QueryShape.Box) {
+                classifyLeaf(segment.findLeaves(codeIndex, codeIndex + 1).getFirst());
             }
             if (rowUpperBound == 0 || isLeafInside) {
                 search.addExactRow(id, 0);
@@ -136,11 +157,11 @@ final class VisitScanner {
             }
         }
 
-        private void classifyLeaf(IndexNode leaf, Hyperbox queryBox) {
-            if (lastLeaf == null || leaf.firstRow() != lastLeaf.firstRow()) {
-                lastLeaf = leaf;
-                isLeafInside = BoxBounds.containsBox(queryBox, leaf.box());
-                isLeafOutside = !BoxBounds.intersectsBox(queryBox, leaf.box());
+        private void classifyLeaf(IndexNode leaf) {
+            if (leaf.firstRow() != lastLeafRow && shape instanceof QueryShape.Box query) {
+                lastLeafRow = leaf.firstRow();
+                isLeafInside = BoxBounds.containsBox(query.box(), leaf.box());
+                isLeafOutside = !BoxBounds.intersectsBox(query.box(), leaf.box());
             }
         }
     }

@@ -82,8 +82,10 @@ public final class IndexSegment {
         return endRows[leaf] - (endCodeIndexes[leaf] - codeIndex);
     }
 
-    public IndexNode findLeaf(int codeIndex) {
-        return codedLeaves.get(findFirstAbove(endCodeIndexes, codeIndex));
+    /** Returns the leaves of a non-empty range of codes. */
+    public List<IndexNode> findLeaves(int firstCodeIndex, int endCodeIndex) {
+        return codedLeaves.subList(
+                findFirstAbove(endCodeIndexes, firstCodeIndex), findFirstAbove(endCodeIndexes, endCodeIndex - 1) + 1);
     }
 
     long getMemoryBytes() {

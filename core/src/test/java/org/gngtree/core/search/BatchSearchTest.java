@@ -9,7 +9,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.TestIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,12 +49,14 @@ class BatchSearchTest {
         float[] vector = Arrays.copyOf(rows.getValues(), DIMENSION);
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 0; index < ROW_COUNT * DIMENSION; index++) {
-            if (index / DIMENSION % 100 < 18) {
+            if (isNearDuplicate(index / DIMENSION)) {
                 float value = vector[index % DIMENSION];
                 rows.getValues()[index] = value + random.nextInt(-maxUlpCount, maxUlpCount + 1) * Math.ulp(value);
             }
         }
         TestSearch search = TestSearch.buildIndex(rows, 1024, ROW_COUNT);
+        long codedCount = countNearDuplicatesInOrdinaryLeaves(search.shards.getFirst());
+        assertThat(codedCount).isLessThan(10);
         float[] nearVector = vector.clone();
         nearVector[0] += 0.001f;
         Query knn = new Query.Knn(vector, 100);
@@ -63,7 +67,9 @@ class BatchSearchTest {
                 new Query.Radius(vector, IndependentScan.scanRows(rows, knn).getBound(knn), -1, ROW_COUNT),
                 createCube(vector, axis -> Math.ulp(vector[axis]) * (axis < 2 ? 0 : maxUlpCount)))) {
             search.checkQuery(query);
-            assertThat(search.roundRowCounts).as("%s", query).isEmpty();
+            assertThat(search.roundRowCounts.stream().mapToLong(count -> count).sum())
+                    .as("%s", query)
+                    .isLessThanOrEqualTo(codedCount);
         }
 
         float[] ordinaryRow = Arrays.copyOfRange(rows.getValues(), 50 * DIMENSION, 51 * DIMENSION);
@@ -111,6 +117,21 @@ class BatchSearchTest {
         }
         int maxRowCount = taskCount * BatchSearch.getMaxCandidateCount(queries.getFirst(), taskCount);
         assertThat(search.roundRowCounts).hasSizeGreaterThan(10).allMatch(rowCount -> rowCount <= maxRowCount);
+    }
+
+    private static boolean isNearDuplicate(long id) {
+        return id % 100 < 18;
+    }
+
+    private static long countNearDuplicatesInOrdinaryLeaves(ShardIndex shard) {
+        long totalCount = 0;
+        for (IndexNode leaf : shard.getSubtrees().getFirst().getRoot().listLeaves()) {
+            long count = Arrays.stream(shard.getIds(leaf.firstRow(), leaf.rowCount()))
+                    .filter(BatchSearchTest::isNearDuplicate)
+                    .count();
+            totalCount += 2 * count < leaf.rowCount() ? count : 0;
+        }
+        return totalCount;
     }
 
     private static Query createCube(float[] centre, IntFunction<Number> halfWidth) {

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.gngtree.core.codes.CodeSoundnessTest;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.TestIndex;
@@ -72,6 +73,9 @@ class VectorWidthTest {
         MessageDigest digest = MessageDigest.getInstance("SHA-256");
         for (InputKind kind : InputKind.values()) {
             FilterSoundnessTest.checkFilters(random, kind, 100);
+            for (int dimension : new int[] {17, 64, 127}) {
+                digest.update(CodeSoundnessTest.checkCodes(random, kind, 1100, dimension));
+            }
             RouterSoundnessTest.checkPlanes(random, kind, 200);
             for (int dimension : new int[] {3, 21, 64}) {
                 TestIndex index = ExactSearchTest.checkAnswers(random, kind, 700, dimension);
@@ -79,6 +83,7 @@ class VectorWidthTest {
                 digest.update(index.manifest().toBytes());
             }
         }
+        CodeSoundnessTest.checkCellEdges(random, 64);
         System.out.println(Kernels.getName());
         System.out.println(HexFormat.of().formatHex(digest.digest()));
     }
