@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.filter.Region;
@@ -31,10 +32,10 @@ public final class LocalBuilder {
     private final ShardRowStore store;
     private final Path directory;
 
-    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory) {
+    private LocalBuilder(UpperTree tree, long shardRowCount, Path directory, ThreadBuffers buffers) {
         this.tree = tree;
         this.plan = ShardPlan.pack(tree, shardRowCount);
-        this.store = new ShardRowStore(tree, plan, directory);
+        this.store = new ShardRowStore(tree, plan, directory, buffers);
         this.directory = directory;
     }
 
@@ -64,7 +65,7 @@ public final class LocalBuilder {
                     parameters, source.getDimension(), rowCount, 0, rowCount - 1, limits.subtreeRowLimit());
             ThreadBuffers buffers = new ThreadBuffers(source.getDimension());
             UpperTree tree = new UpperTreeBuilder(input, pool, limits, buffers).growTree(root);
-            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath());
+            LocalBuilder builder = new LocalBuilder(tree, limits.shardRowCount(), staging.getPath(), buffers);
             builder.store.addInput(input, pool);
             long shardStartNanos = System.nanoTime();
             long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();
@@ -85,8 +86,10 @@ public final class LocalBuilder {
         long startNanos = System.nanoTime();
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
         List<Subtree> subtrees = new ArrayList<>();
-        for (RowBlock rows : store.takeSubtreeRows(shard)) {
-            subtrees.add(SubtreeBuilder.build(tree.getParameters(), tree.getSpec(treeNodeIds[subtrees.size()]), rows));
+        IntFunction<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
+        for (int index = 0; index < treeNodeIds.length; index++) {
+            subtrees.add(SubtreeBuilder.build(
+                    tree.getParameters(), tree.getSpec(treeNodeIds[index]), subtreeRows.apply(index)));
         }
         long constructionNanos = System.nanoTime() - startNanos;
         RowBlock leafRows = new RowBlock(tree.getDimension(), 0);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
@@ -29,13 +30,16 @@ final class ShardRowStore {
     private final ShardPlan plan;
     private final Path directory;
 
+    private final ThreadBuffers buffers;
+
     private List<GroupedRows> residentRows = List.of();
     private long spillNanos;
 
-    ShardRowStore(UpperTree tree, ShardPlan plan, Path directory) {
+    ShardRowStore(UpperTree tree, ShardPlan plan, Path directory, ThreadBuffers buffers) {
         this.tree = tree;
         this.plan = plan;
         this.directory = directory;
+        this.buffers = buffers;
     }
 
     List<Integer> getShards() {
@@ -72,25 +76,30 @@ final class ShardRowStore {
         return path;
     }
 
-    /** Returns the rows of each subtree of {@code shard}, and deletes its temporary file. Thread-safe across shards. */
-    List<RowBlock> takeSubtreeRows(int shard) throws IOException {
+    /**
+     * Returns a function from the position of a subtree in {@code shard} to its rows, to be called once per position.
+     * The rows stay valid until this thread takes another shard. Deletes the shard's temporary file. Thread-safe across shards.
+     */
+    IntFunction<RowBlock> takeSubtreeRows(int shard) throws IOException {
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
-        List<RowBlock> subtrees = Arrays.stream(treeNodeIds)
-                .mapToObj(treeNodeId -> new RowBlock(
-                        tree.getDimension(),
-                        Math.toIntExact(tree.getSpec(treeNodeId).rowCount())))
-                .toList();
         Path path = getSpillPath(shard);
-        if (Files.exists(path)) {
-            new RowSegments.Collector(treeNodeIds, subtrees).addSegments(Buffers.wrap(Files.readAllBytes(path)));
-            Files.delete(path);
+        int[] rowCounts = Arrays.stream(treeNodeIds)
+                .map(treeNodeId -> Math.toIntExact(tree.getSpec(treeNodeId).rowCount()))
+                .toArray();
+        if (!Files.exists(path)) {
+            List<RowBlock> blocks = buffers.takeBlocks(rowCounts);
+            // Rows that are gathered directly before their subtree is built are still in the processor's caches.
+            return index -> {
+                residentRows.forEach(rows -> rows.appendRows(treeNodeIds[index], blocks.get(index)));
+                return blocks.get(index);
+            };
         }
-        for (int index = 0; index < treeNodeIds.length; index++) {
-            for (GroupedRows rows : residentRows) {
-                rows.appendRows(treeNodeIds[index], subtrees.get(index));
-            }
-        }
-        return subtrees;
+        List<RowBlock> subtrees = Arrays.stream(rowCounts)
+                .mapToObj(rowCount -> new RowBlock(tree.getDimension(), rowCount))
+                .toList();
+        new RowSegments.Collector(treeNodeIds, subtrees).addSegments(Buffers.wrap(Files.readAllBytes(path)));
+        Files.delete(path);
+        return subtrees::get;
     }
 
     private Path getSpillPath(int shard) {

@@ -1,7 +1,8 @@
 package org.gngtree.core.shard;
 
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -22,6 +23,7 @@ import org.gngtree.core.tree.UpperTree;
  */
 public final class ShardVerifier {
     private static final int MAX_PROBLEM_COUNT = 20;
+    private static final int READ_SIZE = 256 * 1024;
 
     private ShardVerifier() {}
 
@@ -46,7 +48,9 @@ public final class ShardVerifier {
             List<Subtree> subtrees =
                     verifySubtrees(manifest, shardIndex, ShardIndex.open(source, instanceId), rows, reporter);
             if (!subtrees.isEmpty()) {
-                checkEncoding(source, instanceId, subtrees);
+                OutputStream output = new BufferedOutputStream(new ComparingStream(source), READ_SIZE);
+                IndexWriter.write(output, instanceId, subtrees);
+                output.flush();
             }
         } catch (CorruptDataException exception) {
             reporter.accept(String.valueOf(exception.getMessage()));
@@ -100,14 +104,30 @@ public final class ShardVerifier {
         return subtrees;
     }
 
-    private static void checkEncoding(ByteSource source, String instanceId, List<Subtree> subtrees) throws IOException {
-        byte[] actual = new byte[Math.toIntExact(source.getSize())];
-        SectionReader.readBytes(source, 0, actual, actual.length);
-        ByteArrayOutputStream expected = new ByteArrayOutputStream(actual.length);
-        IndexWriter.write(expected, instanceId, subtrees);
-        int position = Arrays.mismatch(actual, expected.toByteArray());
-        if (position >= 0) {
-            throw new CorruptDataException("the file differs from the encoding of its rows at position " + position);
+    /** Compares what is written with a file. An index file that opens has no bytes after its last frame. */
+    private static final class ComparingStream extends OutputStream {
+        private final ByteSource source;
+        private long position;
+
+        ComparingStream(ByteSource source) {
+            this.source = source;
+        }
+
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            byte[] actual = new byte[Math.clamp(source.getSize() - position, 0, length)];
+            SectionReader.readBytes(source, position, actual, actual.length);
+            int mismatch = Arrays.mismatch(actual, 0, actual.length, bytes, offset, offset + length);
+            if (mismatch >= 0) {
+                throw new CorruptDataException(
+                        "the file differs from the encoding of its rows at position " + (position + mismatch));
+            }
+            position += length;
         }
     }
 }
