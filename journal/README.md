@@ -26,6 +26,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
 | | [lost-history](lost-history.md) | Content-named builds, and stopping when the catalog has lost commands |
+| | [migration](migration.md) | Converting the shard files of 0.1.0, row files, and verifying codes |
 | | [transport](transport.md) | Framing and TLS |
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
