@@ -153,7 +153,7 @@ final class IndexSearch {
         }
     }
 
-    /** A worker tests its quota only between leaves, so a complete reply can be full too, and may then lack hits. */
+    /** A reply that is full may lack hits, even if the worker has not cancelled it. */
     private static ProbeDispatcher.Part cancelIfFull(ProbeDispatcher.Part part) {
         Hits hits = part.result().hits();
         int quota = part.probe().query().getMaxHitCount();

@@ -47,7 +47,7 @@ public final class SearchService {
     /** The queries of a batch share four times that limit, down to this many rows each. */
     private static final int MIN_COMPARED_ROW_LIMIT = 2048;
 
-    /** A query with a small page compares few rows, but it can still read many. */
+    /** A query with a small page compares few rows, but it can still decode many from the index. */
     private static final int MAX_READ_ROW_COUNT = 131_072;
 
     /** The slices of one batch beyond the core count. */

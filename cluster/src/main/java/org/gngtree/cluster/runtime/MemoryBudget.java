@@ -202,6 +202,7 @@ public final class MemoryBudget {
         private boolean fitsLimits(long byteCount) {
             long otherBytes = state.reservedBytes - heldBytes;
             return (otherBytes == 0 && !state.isCache)
+                    || otherBytes + byteCount <= state.unconditionalBytes
                     || (otherBytes + byteCount <= state.limitBytes
                             && (heldBytes > 0 || otherBytes <= state.admissionBytes)
                             && computeSharedIncrease(byteCount) <= Math.max(0, sharedBytes));
@@ -240,6 +241,7 @@ public final class MemoryBudget {
         private final long limitBytes;
         private final long admissionBytes;
         private final long guaranteedBytes;
+        private final long unconditionalBytes;
         private final boolean isCache;
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
@@ -250,6 +252,7 @@ public final class MemoryBudget {
             limitBytes = pool.computeLimitBytes(heapBytes);
             admissionBytes = pool.computeAdmissionBytes(heapBytes);
             guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
+            unconditionalBytes = pool.getUnconditionalBytes();
             isCache = pool.isCache();
         }
     }

@@ -29,7 +29,7 @@ public enum MemoryPool {
     SMALL_SEARCHES(1.0 / 16, 8),
     /** The other searches and label reads of interactive priority. */
     BATCH_SEARCHES(1.0 / 8, 24),
-    /** Large range searches and scans, which wait for the threads of builds. */
+    /** Large range searches, scans and refills of row files, which wait for the threads of builds. */
     BACKGROUND_SEARCHES(1.0 / 8, 64),
     /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
     TRANSFERS(1.0 / 16, 16),
@@ -37,7 +37,7 @@ public enum MemoryPool {
     SORTS(1.0 / 8, 16),
     /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),
-    /** Open shards. */
+    /** Resident index files. */
     SHARD_CACHE(3.0 / 7, 0);
 
     /** The limit of all pools together. The rest is for the catalog, manifests, send queues and the collector. */
@@ -77,6 +77,14 @@ public enum MemoryPool {
     /** Returns whether work can proceed without this pool, so that it never admits a reservation above its limit. */
     boolean isCache() {
         return this == BUILD_CACHE || this == SHARD_CACHE;
+    }
+
+    /**
+     * Returns the use that is admitted even if the total is exhausted. One query can make its receiving node the relay of
+     * every group, and those merges must not refuse each other.
+     */
+    long getUnconditionalBytes() {
+        return this == MERGES ? MIN_LIMIT_BYTES : 0;
     }
 
     long computeLimitBytes(long heapBytes) {

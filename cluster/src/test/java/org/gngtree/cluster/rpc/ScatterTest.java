@@ -115,6 +115,25 @@ class ScatterTest {
     }
 
     @Test
+    void slowSubstituteIsNotHedgedBeforeTheMaximumDelay() {
+        HedgePolicy policy = new HedgePolicy(Duration.ofMillis(20), 0, Duration.ofMinutes(1));
+        Scatter<Integer, String> scatter = new Scatter<>(
+                scheduler,
+                policy,
+                item -> item == 0 ? List.of("fast") : List.of("down", "cold", "third"),
+                (node, _) -> {
+                    if (node.equals("down")) {
+                        throw createUnreachableError();
+                    }
+                    new Tasks(scheduler).sleep(Duration.ofMillis(node.equals("cold") ? 300 : 0));
+                    return node;
+                });
+
+        assertThat(scatter.delayRepeatedHedging().collectReplies(List.of(0, 1)))
+                .containsExactlyInAnyOrder("fast", "cold");
+    }
+
+    @Test
     void broadcastOmitsFailedAndStragglingNodes() {
         HedgePolicy policy = new HedgePolicy(Duration.ofSeconds(2), 2, Duration.ofSeconds(30));
         Map<String, Integer> replies = Broadcast.callEach(scheduler, policy, List.of("ok", "failed", "slow"), node -> {

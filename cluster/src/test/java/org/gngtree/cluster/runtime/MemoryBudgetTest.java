@@ -36,6 +36,17 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void smallMergesOfOneQueryFitIntoAnyHeap() {
+        MemoryBudget smallBudget = new MemoryBudget(scheduler, 8192);
+
+        for (int groupIndex = 0; groupIndex < 32; groupIndex++) {
+            new RequestMemory(smallBudget, MemoryPool.MERGES).addBytes(280);
+        }
+
+        assertThat(smallBudget.openReservation(MemoryPool.MERGES).tryResize(1)).isFalse();
+    }
+
+    @Test
     void refusesAboveTheLimitAfterTheTimeout() {
         try (var _ = budget.reserveBytes(POOL, limitBytes)) {
             for (Duration timeout : List.of(Duration.ZERO, Duration.ofMillis(20))) {
