@@ -71,7 +71,11 @@ final class SearchWarmUp {
     private static Subtree createSubtree(SplittableRandom random, boolean isConcentrated) {
         RowBlock rows = new RowBlock(DIMENSION, LEAF_COUNT * LEAF_SIZE);
         for (int row = 0; row < LEAF_COUNT * LEAF_SIZE; row++) {
-            rows.addRow(row, drawVector(random, row / LEAF_SIZE, isConcentrated), 0);
+            boolean isNearDuplicate = !isConcentrated && row < LEAF_SIZE;
+            rows.addRow(
+                    row,
+                    isNearDuplicate ? drawNearDuplicate(random) : drawVector(random, row / LEAF_SIZE, isConcentrated),
+                    0);
         }
         List<TreeNode> leaves = IntStream.range(0, LEAF_COUNT)
                 .mapToObj(leaf -> TreeNode.createLeaf(leaf, rows, leaf * LEAF_SIZE, LEAF_SIZE))
@@ -96,6 +100,14 @@ final class SearchWarmUp {
             vector[axis] = (float) random.nextGaussian(0, (isConcentrated && axis >= 12) ? 0.02 : 0.25);
         }
         vector[0] += (float) leaf / LEAF_COUNT * (isConcentrated ? 4 : 1);
+        return vector;
+    }
+
+    private static float[] drawNearDuplicate(SplittableRandom random) {
+        float[] vector = new float[DIMENSION];
+        for (int axis = 0; axis < DIMENSION; axis++) {
+            vector[axis] = 0.1f + random.nextInt(8) * Math.ulp(0.1f);
+        }
         return vector;
     }
 

@@ -82,10 +82,13 @@ public final class IndexSegment {
         return endRows[leaf] - (endCodeIndexes[leaf] - codeIndex);
     }
 
-    /** Returns the leaves of a non-empty range of codes. */
+    /** Returns the leaves of a range of codes, which may be empty. */
     public List<IndexNode> findLeaves(int firstCodeIndex, int endCodeIndex) {
-        return codedLeaves.subList(
-                findFirstAbove(endCodeIndexes, firstCodeIndex), findFirstAbove(endCodeIndexes, endCodeIndex - 1) + 1);
+        return firstCodeIndex >= endCodeIndex
+                ? List.of()
+                : codedLeaves.subList(
+                        findFirstAbove(endCodeIndexes, firstCodeIndex),
+                        findFirstAbove(endCodeIndexes, endCodeIndex - 1) + 1);
     }
 
     long getMemoryBytes() {

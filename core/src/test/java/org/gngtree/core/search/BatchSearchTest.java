@@ -10,6 +10,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.IndexNode;
+import org.gngtree.core.shard.IndexSegment;
+import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.TestIndex;
@@ -39,6 +41,21 @@ class BatchSearchTest {
         SearchCounts counts = search.checkQuery(createCube(new float[DIMENSION], _ -> 100));
         assertThat(counts.getComparedRowCount()).isEqualTo(ROW_COUNT);
         assertThat(search.roundRowCounts).isEmpty();
+    }
+
+    /** The rows of a block that pass the code filter can all lie outside the scanned range, which leaves an empty range. */
+    @Test
+    void emptyRangeOfCodesHasNoLeaves() throws IOException {
+        RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 200, DIMENSION);
+        IndexSubtree subtree = TestSearch.buildIndex(rows, 16, 200)
+                .shards
+                .getFirst()
+                .getSubtrees()
+                .getFirst();
+        IndexSegment segment = subtree.getSegment(subtree.getSpan());
+
+        assertThat(segment.findLeaves(64, 0)).isEmpty();
+        assertThat(segment.findLeaves(0, 200)).isEqualTo(subtree.getRoot().listLeaves());
     }
 
     /** 18% of the rows are within {@code maxUlpCount} units in the last place of one vector. */
