@@ -29,6 +29,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [migration](migration.md) | Converting the shard files of 0.1.0, row files, and verifying codes |
 | | [transport](transport.md) | Framing and TLS |
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
+| | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
