@@ -15,7 +15,6 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.core.gng.Splitter;
-import org.gngtree.core.tree.ChildStatistics;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.UpperTree;
 
@@ -24,17 +23,17 @@ public final class LevelTrainer {
     private final NodeContext node;
     private final TrainingPlan statisticsExchange;
     private final TrainingPlan sampleGathering;
-    private final ReduceTree<Integer, ChildStatistics> childCounter;
+    private final ReduceTree<Integer, CountChildrenTask.Counts> childCounter;
 
     public LevelTrainer(NodeContext node, Workspaces workspaces, Shuffle shuffle, BuildRecorder recorder) {
         this.node = node;
         statisticsExchange = new StatisticsExchange(node, workspaces, recorder);
         sampleGathering = new SampleGathering(node, workspaces, shuffle, recorder);
-        childCounter = new ReduceTree<>(node, workspaces, recorder, new CountChildrenTask(node.scheduler()));
+        childCounter = new ReduceTree<>(node, workspaces, recorder, new CountChildrenTask(node));
     }
 
-    /** Returns {@code tree} with its open nodes split. */
-    UpperTree addLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
+    /** Returns the published level that splits the open nodes of {@code tree}. */
+    Level trainLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
         workspace.getValues().publishTree(tree);
         Map<Integer, Splitter> splitters = new TreeMap<>();
         for (TrainingPlan plan : List.of(statisticsExchange, sampleGathering)) {
@@ -48,7 +47,12 @@ public final class LevelTrainer {
         int levelCount = tree.getLevels().size();
         Level level = tree.createLevel(List.copyOf(splitters.values()));
         workspace.getValues().publishLevel(levelCount, level);
-        return tree.grow(level, childCounter.reduceAll(workspace, job, levelCount + 1));
+        return level;
+    }
+
+    /** Assigns all rows through the first {@code levelCount} published levels. */
+    CountChildrenTask.Counts countChildren(Workspace workspace, BuildJob job, int levelCount) {
+        return childCounter.reduceAll(workspace, job, levelCount);
     }
 
     private TrainingPlan selectPlan(Workspace workspace, UpperTree tree, int treeNodeId) {
