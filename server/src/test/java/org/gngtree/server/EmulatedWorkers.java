@@ -50,7 +50,7 @@ final class EmulatedWorkers {
     private final List<Worker> runningWorkers = new ArrayList<>();
     private final AtomicLong updateBytes = new AtomicLong();
     private final AtomicLong maxSyncNanos = new AtomicLong();
-    private final AtomicLong maxSilentCount = new AtomicLong();
+    private final AtomicLong maxTimedOutCount = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private final Set<String> stoppedNames = new HashSet<>();
 
@@ -109,20 +109,20 @@ final class EmulatedWorkers {
     boolean knowsAllMembers() {
         int memberCount = runningWorkers.size() + coordinatorAddresses.size();
         return runningWorkers.stream()
-                .allMatch(worker -> worker.catalog.members().size() == memberCount && worker.silentNodes.isEmpty());
+                .allMatch(worker -> worker.catalog.members().size() == memberCount && worker.timedOutNodes.isEmpty());
     }
 
     boolean knowsStoppedWorkers() {
-        return runningWorkers.stream().allMatch(worker -> worker.silentNodes.containsAll(stoppedNames));
+        return runningWorkers.stream().allMatch(worker -> worker.timedOutNodes.containsAll(stoppedNames));
     }
 
     /** Describes and resets the counters. */
     String takeStatistics() {
-        return "updates %6.1f MB, slowest sync %5.2f s, most silent nodes %4d, failures %d"
+        return "updates %6.1f MB, slowest sync %5.2f s, most unresponsive nodes %4d, failures %d"
                 .formatted(
                         updateBytes.getAndSet(0) / 1e6,
                         maxSyncNanos.getAndSet(0) / 1e9,
-                        maxSilentCount.getAndSet(0),
+                        maxTimedOutCount.getAndSet(0),
                         failureCount.getAndSet(0));
     }
 
@@ -150,7 +150,7 @@ final class EmulatedWorkers {
         private final CatalogClient client = createClient();
         private final ReentrantLock syncLock = new ReentrantLock();
         private volatile Catalog catalog = Catalog.EMPTY;
-        private volatile Set<String> silentNodes = Set.of();
+        private volatile Set<String> timedOutNodes = Set.of();
         private volatile boolean isStopped;
 
         Worker(String name) {
@@ -194,8 +194,8 @@ final class EmulatedWorkers {
                                     : null,
                             Set.of()));
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
-                    maxSilentCount.accumulateAndGet(reply.silentNodes().size(), Math::max);
-                    silentNodes = reply.silentNodes();
+                    maxTimedOutCount.accumulateAndGet(reply.timedOutNodes().size(), Math::max);
+                    timedOutNodes = reply.timedOutNodes();
                     catalog = applyUpdate(catalog, reply.update());
                 }
             } finally {

@@ -100,7 +100,7 @@ final class TransportBenchmark {
                     () -> sendMessages(MESSAGES_PER_GB, connectionCount, index -> index % connectionCount, message));
         }
         transport
-                .sendRequest(receiverAddress, Transport.Lane.INTERACTIVE, "stop", new byte[0])
+                .sendRequest(receiverAddress, Transport.TrafficClass.INTERACTIVE, "stop", new byte[0])
                 .exceptionally(_ -> null)
                 .join();
     }
@@ -113,7 +113,7 @@ final class TransportBenchmark {
             }
             // Leading zeros in the port make distinct addresses, and so distinct connections, for the one receiver.
             String address = receiverAddress.replace(":", ":" + "0".repeat(connectionIndex.applyAsInt(index)));
-            replies.add(transport.sendRequest(address, Transport.Lane.BULK, "data", message));
+            replies.add(transport.sendRequest(address, Transport.TrafficClass.BULK, "data", message));
         }
         replies.forEach(CompletableFuture::join);
     }
@@ -131,7 +131,7 @@ final class TransportBenchmark {
 
     private long getReceiverCpuNanos() {
         return ByteBuffer.wrap(transport
-                        .sendRequest(receiverAddress, Transport.Lane.INTERACTIVE, "cpu", new byte[0])
+                        .sendRequest(receiverAddress, Transport.TrafficClass.INTERACTIVE, "cpu", new byte[0])
                         .join())
                 .getLong();
     }

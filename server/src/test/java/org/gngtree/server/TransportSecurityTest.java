@@ -120,7 +120,7 @@ class TransportSecurityTest {
     }
 
     private CompletableFuture<byte[]> callFromLastNode(String address, byte[] request) {
-        return transports.getLast().sendRequest(address, Transport.Lane.BULK, "echo", request);
+        return transports.getLast().sendRequest(address, Transport.TrafficClass.BULK, "echo", request);
     }
 
     private static MutualTls createTls(NodeCredentials credentials, boolean jdk) throws IOException {

@@ -29,8 +29,8 @@ final class Convergence {
     }
 
     /** Runs {@code action}, and reports a violation of {@code check} if it has not returned within the timeout. */
-    void runInTime(String check, Runnable action) {
-        runInTime(
+    void runWithDeadline(String check, Runnable action) {
+        runWithDeadline(
                 check,
                 action,
                 () -> "the active build is " + cluster.getCommittedCatalog().findActiveBuild());
@@ -44,7 +44,7 @@ final class Convergence {
                 client.sleep(POLL_INTERVAL);
             }
         };
-        runInTime(check, poll, () -> String.valueOf(problem.get()));
+        runWithDeadline(check, poll, () -> String.valueOf(problem.get()));
     }
 
     /** Waits until every node is registered and ready, and every coordinator votes. */
@@ -75,7 +75,7 @@ final class Convergence {
         });
     }
 
-    private void runInTime(String check, Runnable action, Supplier<String> describeState) {
+    private void runWithDeadline(String check, Runnable action, Supplier<String> describeState) {
         cluster.getTrace().writeLog("simulation", "waits for " + check);
         CompletableFuture<Void> timer = cluster.getClientProcess().startTimer(TIMEOUT);
         timer.thenRun(() -> cluster.getTrace()

@@ -95,7 +95,7 @@ final class OutageChecks {
         String chunkName = drawChunk().name();
         faults.destroyFile(chunkName);
         buildHistory.expectFailure();
-        convergence.runInTime("lost-input-fails-build", () -> {
+        convergence.runWithDeadline("lost-input-fails-build", () -> {
             BuildStatus status = builds.awaitBuild(builds.submitBuild(dataset));
             trace.require(
                     status.state() == BuildState.FAILED

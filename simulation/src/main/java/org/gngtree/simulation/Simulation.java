@@ -80,7 +80,7 @@ public final class Simulation {
         OutageChecks outages = new OutageChecks(cluster, faults, convergence, builds, firstWorkload);
         if (scenario.buildsBeforeFaults()) {
             convergence.awaitNodes();
-            convergence.runInTime("first-build", () -> buildWithoutFaults(firstWorkload, outages));
+            convergence.runWithDeadline("first-build", () -> buildWithoutFaults(firstWorkload, outages));
         }
         runClientsUnderFaults();
         workloads.forEach(workload -> workload.findSchedule().ifPresent(this::endSchedule));
@@ -90,7 +90,7 @@ public final class Simulation {
             awaitRecovery();
         }
         convergence.awaitStorage();
-        convergence.runInTime("verify", () -> workloads.forEach(this::verifyVersions));
+        convergence.runWithDeadline("verify", () -> workloads.forEach(this::verifyVersions));
         outages.runRandomCheck();
         awaitRecovery();
         if (cluster.getRandom().drawChance(0.1)) {
@@ -125,7 +125,7 @@ public final class Simulation {
         end.join();
         injector.stopInjection();
         convergence.waitUntilResolved("faults-end", () -> injector.hasActiveFault() ? "a fault is active" : null);
-        convergence.runInTime("requests-finish", () -> {
+        convergence.runWithDeadline("requests-finish", () -> {
             faults.awaitOperator();
             clients.forEach(CompletableFuture::join);
         });
@@ -134,7 +134,7 @@ public final class Simulation {
     /** Whatever the clocks and the leaders did, the schedule must be running on the true clock again. */
     private void endSchedule(ScheduleClient schedule) {
         convergence.waitUntilResolved("schedule-resumes", schedule::findProblem);
-        convergence.runInTime("requests-finish", schedule::deleteSchedule);
+        convergence.runWithDeadline("requests-finish", schedule::deleteSchedule);
     }
 
     private void awaitRecovery() {
@@ -162,7 +162,7 @@ public final class Simulation {
     }
 
     private void checkHistory() {
-        convergence.runInTime("final-status", () -> {
+        convergence.runWithDeadline("final-status", () -> {
             List<BuildStatus> statuses = builds.listBuilds();
             buildHistory.checkOutcome(statuses);
             for (DatasetWorkload workload : workloads) {
@@ -172,7 +172,7 @@ public final class Simulation {
     }
 
     private void deleteDataset(String name) {
-        convergence.runInTime(
+        convergence.runWithDeadline(
                 "dataset-deleted",
                 () -> client.runWithRetries("delete " + name, api -> api.deleteDataset(name, "final-deletion")));
     }

@@ -35,7 +35,7 @@ class BuildPhaseTest {
     }
 
     private void recordPhasesUntil(long buildId, String lastPhase, List<String> phases) {
-        scripted.convergence.runInTime("phase-" + lastPhase, () -> {
+        scripted.convergence.runWithDeadline("phase-" + lastPhase, () -> {
             while (!phases.contains(lastPhase)) {
                 scripted.client.sleep(Duration.ofMillis(10));
                 String phase = scripted.cluster

@@ -129,7 +129,7 @@ class BuildQueueTest {
     }
 
     private BuildStatus awaitBuild(long buildId) {
-        scripted.convergence.runInTime("builds-finish", () -> scripted.builds.awaitBuild(buildId));
+        scripted.convergence.runWithDeadline("builds-finish", () -> scripted.builds.awaitBuild(buildId));
         return scripted.builds.getStatus(buildId);
     }
 }

@@ -32,7 +32,7 @@ class DamagedInputTest {
             }
             scripted.buildHistory.expectFailure();
 
-            scripted.convergence.runInTime("lost-input-fails-build", () -> {
+            scripted.convergence.runWithDeadline("lost-input-fails-build", () -> {
                 BuildStatus status = scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
                 assertThat(status.state()).isEqualTo(BuildState.FAILED);
                 assertThat(status.error()).contains(chunk.name());

@@ -48,23 +48,23 @@ class RemoteRowsTest {
 
     @ParameterizedTest
     @CsvSource({"ON_BUILDER, true", "ON_BUILDER, false", "NONE, true", "NONE, false"})
-    void noQueryFailsIfTwoWorkersDieAtTheCommit(ExecutionPlan.RowFiles rowFiles, boolean isSilent) {
+    void noQueryFailsIfTwoWorkersDieAtTheCommit(ExecutionPlan.RowFiles rowFiles, boolean hasHeartbeatTimedOut) {
         scenario.runChecks(rowFiles, () -> {
             List<SimulatedNode> replicas = scripted.listHolders(scenario.getIndexBlob(0));
-            queryDuringOutage(replicas.subList(0, 2), isSilent);
+            queryDuringOutage(replicas.subList(0, 2), hasHeartbeatTimedOut);
         });
     }
 
     @ParameterizedTest
     @CsvSource({"ON_BUILDER, true", "ON_BUILDER, false", "NONE, true", "NONE, false"})
-    void noQueryFailsIfAZoneDiesAtTheCommit(ExecutionPlan.RowFiles rowFiles, boolean isSilent) {
+    void noQueryFailsIfAZoneDiesAtTheCommit(ExecutionPlan.RowFiles rowFiles, boolean hasHeartbeatTimedOut) {
         scenario.runChecks(rowFiles, () -> {
             String zone = scripted.listHolders(scenario.getIndexBlob(0))
                     .getFirst()
                     .getDescriptor()
                     .zone();
             queryDuringOutage(
-                    cluster.listNodes(node -> node.getDescriptor().zone().equals(zone)), isSilent);
+                    cluster.listNodes(node -> node.getDescriptor().zone().equals(zone)), hasHeartbeatTimedOut);
         });
     }
 
@@ -218,8 +218,10 @@ class RemoteRowsTest {
         return buildId;
     }
 
-    private void queryDuringOutage(List<SimulatedNode> victims, boolean isSilent) {
-        victims.stream().map(SimulatedNode::getMachine).forEach(isSilent ? Machine::cutPower : Machine::killProcess);
+    private void queryDuringOutage(List<SimulatedNode> victims, boolean hasHeartbeatTimedOut) {
+        victims.stream()
+                .map(SimulatedNode::getMachine)
+                .forEach(hasHeartbeatTimedOut ? Machine::cutPower : Machine::killProcess);
         scenario.requireAnswers();
         scripted.client.sleep(Duration.ofSeconds(10));
         scenario.requireAnswers();

@@ -6,7 +6,7 @@ import org.gngtree.core.data.RowSource;
 
 /** Reports each pass over a {@link RowSource} on a progress bar. A pass shorter than a second shows nothing. */
 public record ProgressRowSource(RowSource rows, Console console, String title) implements RowSource {
-    private static final long SILENT_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(1).toNanos();
 
     @Override
     public int getDimension() {
@@ -24,7 +24,7 @@ public record ProgressRowSource(RowSource rows, Console console, String title) i
         long totalRowCount = rows.getRowCount();
         try (ProgressBar progressBar = console.startProgressBar(title)) {
             rows.readBlocks(maxBlockRowCount, block -> {
-                if (System.nanoTime() - startNanos > SILENT_NANOS) {
+                if (System.nanoTime() - startNanos > UNRESPONSIVE_NANOS) {
                     progressBar.updateProgress((double) block.getIds()[0] / totalRowCount, totalRowCount + " rows");
                 }
                 consumer.acceptBlock(block);

@@ -17,7 +17,7 @@ import org.gngtree.cli.loopback.LoopbackStatus.State;
 final class ClusterStarter {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    /** How long to wait for a silent node that was already running, and for a dying process to release its ports. */
+    /** How long to wait for an unresponsive node that was already running, and for a dying process to release its ports. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
     private static final long MIN_HEAP_MEBIBYTES = 512;

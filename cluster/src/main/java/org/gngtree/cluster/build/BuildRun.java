@@ -113,7 +113,7 @@ final class BuildRun {
                 });
         dispatcher.runTasks(missingIndexes, plan::getRowCount, () -> {
             checkActive();
-            shards.replaceSilentReplicas();
+            shards.replaceTimedOutReplicas();
         });
         shards.awaitRestorations();
     }

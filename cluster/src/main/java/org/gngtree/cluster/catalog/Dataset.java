@@ -23,13 +23,13 @@ public record Dataset(
 
     public static final int DEFAULT_RETAINED_VERSION_COUNT = 2;
 
-    static Dataset createEmpty(String name, int dimension, Tombstone namesake) {
+    static Dataset createEmpty(String name, int dimension, Tombstone tombstone) {
         return new Dataset(
                 name,
                 dimension,
-                new DatasetInput(List.of(), 0, namesake.lastFileId(), List.of(), List.of()),
+                new DatasetInput(List.of(), 0, tombstone.lastFileId(), List.of(), List.of()),
                 DEFAULT_RETAINED_VERSION_COUNT,
-                namesake.lastVersionNumber(),
+                tombstone.lastVersionNumber(),
                 List.of(),
                 null);
     }
@@ -93,7 +93,7 @@ public record Dataset(
     }
 
     /**
-     * The numbers from which the namesake of a deleted dataset continues. A cut-off node may still serve an old version,
+     * The numbers from which a recreated dataset continues. A cut-off node may still serve an old version,
      * which min_version must be able to exclude, and a delayed removal of an old file must not match a new one.
      */
     public record Tombstone(long lastVersionNumber, long lastFileId) {

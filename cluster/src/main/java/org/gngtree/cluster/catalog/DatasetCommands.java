@@ -37,7 +37,7 @@ public final class DatasetCommands {
         }
     }
 
-    /** Removes a dataset that no build needs. The key stops a delayed duplicate from removing a later namesake. */
+    /** Removes a dataset that no build needs. The key stops a delayed duplicate from removing a later recreated dataset. */
     public record DeleteDataset(String key, String dataset) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {

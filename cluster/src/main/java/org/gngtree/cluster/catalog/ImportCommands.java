@@ -146,9 +146,9 @@ public final class ImportCommands {
             String name = openImport.dataset();
             checkAppend(
                     catalog, name, openImport.dimension(), openImport.options().schema());
-            Dataset.Tombstone namesake = catalog.tombstones().getOrDefault(name, Dataset.Tombstone.NONE);
+            Dataset.Tombstone tombstone = catalog.tombstones().getOrDefault(name, Dataset.Tombstone.NONE);
             Dataset dataset =
-                    catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), namesake));
+                    catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), tombstone));
             dataset.input().checkDuplicates(openImport);
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED, null));

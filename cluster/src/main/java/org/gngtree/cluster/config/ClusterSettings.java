@@ -15,7 +15,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
  * @param maxSubtreeBytes the largest subtree that one worker builds, and the target size of a shard
  * @param transferBytes the target size of one bulk message
  * @param reduceFanOut the number of children per node of a reduce tree
- * @param repairDelay how long a worker is silent before its replicas are recreated elsewhere
+ * @param repairDelay how long a worker is unresponsive before its replicas are recreated elsewhere
  * @param scrubInterval the pause between two checks of all local files
  */
 public record ClusterSettings(

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * lacks a revision which this node has applied, except after a forced recovery.
  */
 public final class CatalogClient {
-    /** Covers the detection of a silent leader and an election. */
+    /** Covers the detection of an unresponsive leader and an election. */
     private static final Duration LEADER_SEARCH_TIMEOUT = Duration.ofSeconds(8);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -50,7 +50,7 @@ public final class CatalogClient {
     private volatile Catalog catalog = Catalog.EMPTY;
     private volatile boolean isSynchronized;
     private volatile long lastSyncNanoTime;
-    private volatile Set<String> silentNodes = Set.of();
+    private volatile Set<String> timedOutNodes = Set.of();
     private volatile Set<String> slowNodes = Set.of();
     private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
     private volatile String preferredAddress;
@@ -81,8 +81,8 @@ public final class CatalogClient {
     }
 
     /** Returns whether the leader last reported that it has no recent heartbeat from {@code node}. */
-    public boolean isSilent(String node) {
-        return silentNodes.contains(node);
+    public boolean hasHeartbeatTimedOut(String node) {
+        return timedOutNodes.contains(node);
     }
 
     /** Returns whether the leader last reported {@code node} as slow. All nodes then avoid it, and agree on that. */
@@ -212,7 +212,7 @@ public final class CatalogClient {
         LeaderMethods.SyncReply reply = requestUpdate(request);
         synchronized (this) {
             applyUpdate(reply, requested);
-            silentNodes = reply.silentNodes();
+            timedOutNodes = reply.timedOutNodes();
             slowNodes = reply.slowNodes();
             lastSyncNanoTime = scheduler.getNanoTime();
             isSynchronized = isSynchronized || linearizable;

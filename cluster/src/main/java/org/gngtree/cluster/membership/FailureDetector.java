@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides, from the heartbeats that the leader receives during one term, which nodes are silent.
+ * Decides, from the heartbeats that the leader receives during one term, which nodes are unresponsive.
  *
  * <p>If the heartbeats of many nodes are overdue at once, the likely cause is the leader: it is new, overloaded or was
  * paused. The timeout then grows with the member count, which gives the leader time to work through its backlog.
@@ -30,7 +30,7 @@ final class FailureDetector {
     private final long startNanoTime;
     private final long repairDelayNanos;
     private final Map<String, ReceivedHeartbeat> heartbeats = new ConcurrentHashMap<>();
-    private volatile Set<String> silentNodes = Set.of();
+    private volatile Set<String> timedOutNodes = Set.of();
     private long extendedTimeoutNanos;
     private long backlogNanoTime;
     private long repairResumeNanoTime;
@@ -45,22 +45,22 @@ final class FailureDetector {
 
     synchronized void recordHeartbeat(Heartbeat heartbeat, long nanoTime) {
         String name = heartbeat.node();
-        if (silentNodes.contains(name)) {
+        if (timedOutNodes.contains(name)) {
             if (getSilenceNanos(name, nanoTime) > repairDelayNanos) {
                 // After a long outage the nodes return one by one, and the first must not get the others' files.
                 repairResumeNanoTime = nanoTime + extendedTimeoutNanos;
             }
-            Set<String> remaining = new TreeSet<>(silentNodes);
+            Set<String> remaining = new TreeSet<>(timedOutNodes);
             remaining.remove(name);
-            silentNodes = remaining;
+            timedOutNodes = remaining;
             LOG.info("{} is up again", name);
         }
         heartbeats.put(name, new ReceivedHeartbeat(heartbeat, nanoTime));
     }
 
-    /** Marks as silent those of {@code members} whose timeout has expired. */
+    /** Marks as unresponsive those of {@code members} whose timeout has expired. */
     synchronized void checkTimeouts(Collection<String> members, long nanoTime) {
-        Set<String> previous = silentNodes;
+        Set<String> previous = timedOutNodes;
         long intervalNanos = Heartbeat.getInterval(members.size()).toNanos();
         long normalTimeoutNanos = intervalNanos + MAX_DELAY_NANOS;
         long overdueCount = members.stream()
@@ -72,29 +72,29 @@ final class FailureDetector {
         }
         extendedTimeoutNanos = normalTimeoutNanos + members.size() * BACKLOG_NANOS_PER_MEMBER;
         long timeoutNanos = nanoTime - backlogNanoTime < normalTimeoutNanos ? extendedTimeoutNanos : normalTimeoutNanos;
-        silentNodes = members.stream()
+        timedOutNodes = members.stream()
                 .filter(name -> previous.contains(name) || getSilenceNanos(name, nanoTime) > timeoutNanos)
                 .collect(Collectors.toCollection(TreeSet::new));
-        silentNodes.stream()
+        timedOutNodes.stream()
                 .filter(name -> !previous.contains(name))
                 .forEach(name -> LOG.warn("{} is down: no heartbeat for {} ms", name, timeoutNanos / 1_000_000));
     }
 
-    /** Returns the silent nodes in name order. The set is never modified. */
-    Set<String> getSilentNodes() {
-        return silentNodes;
+    /** Returns the unresponsive nodes in name order. The set is never modified. */
+    Set<String> getTimedOutNodes() {
+        return timedOutNodes;
     }
 
-    /** Returns the last heartbeat of {@code name} unless the node is silent. */
+    /** Returns the last heartbeat of {@code name} unless the node is unresponsive. */
     Optional<Heartbeat> findHeartbeat(String name) {
         return Optional.ofNullable(heartbeats.get(name))
-                .filter(_ -> !silentNodes.contains(name))
+                .filter(_ -> !timedOutNodes.contains(name))
                 .map(ReceivedHeartbeat::heartbeat);
     }
 
-    /** Returns whether {@code name} has been silent for so long that its replicas should be recreated elsewhere. */
+    /** Returns whether {@code name} has been unresponsive for so long that its replicas should be recreated elsewhere. */
     synchronized boolean isRepairDue(String name, long nanoTime) {
-        return silentNodes.contains(name)
+        return timedOutNodes.contains(name)
                 && getSilenceNanos(name, nanoTime) > repairDelayNanos
                 && nanoTime - repairResumeNanoTime >= 0;
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderMethods {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    /** An update may wait for those of all other nodes. The transport detects a silent leader much sooner. */
+    /** An update may wait for those of all other nodes. The transport detects an unresponsive leader much sooner. */
     private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(1);
 
     public static final RpcMethod<SyncRequest, SyncReply> SYNC = RpcMethod.define(
@@ -52,7 +52,7 @@ public final class LeaderMethods {
             CatalogUpdate update,
             long epoch,
             @Nullable Long transferId,
-            Set<String> silentNodes,
+            Set<String> timedOutNodes,
             Set<String> slowNodes) {}
 
     /** Asks the leader to commit a command. */

@@ -118,16 +118,16 @@ public final class Leadership {
         }
         CatalogUpdate update = stateMachine.createUpdate(request.revision(), request.historyHash());
         Long transferId = updateThrottle.beginTransfer(update.countBytes());
-        Set<String> silentNodes = failureDetector.getSilentNodes();
+        Set<String> timedOutNodes = failureDetector.getTimedOutNodes();
         return new LeaderMethods.SyncReply(
                 update,
                 epoch,
                 transferId,
-                silentNodes,
+                timedOutNodes,
                 slowNodeDetector.addReports(
                         request.stragglers(),
                         node.scheduler().getNanoTime(),
-                        getCatalog().members().size() - silentNodes.size()));
+                        getCatalog().members().size() - timedOutNodes.size()));
     }
 
     private void checkAppliedHistory(AppliedHistory applied) {
@@ -163,7 +163,7 @@ public final class Leadership {
         if (!command.isKeyUsedIn(catalog)) {
             String name = command.node();
             Member member = catalog.requireMember(name);
-            if (!isSilent(name)) {
+            if (!hasHeartbeatTimedOut(name)) {
                 throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
             }
             if (member.descriptor().role() == NodeRole.COORDINATOR) {
@@ -173,23 +173,23 @@ public final class Leadership {
         return commitCommand(command);
     }
 
-    /** Recomputes the set of silent nodes that sync replies carry. */
-    public void updateSilentNodes() {
+    /** Recomputes the set of unresponsive nodes that sync replies carry. */
+    public void updateTimedOutNodes() {
         failureDetector.checkTimeouts(
                 getCatalog().members().keySet(), node.scheduler().getNanoTime());
     }
 
-    /** Returns whether the heartbeats of {@code name} have timed out. At the start of a term no node is silent. */
-    public boolean isSilent(String name) {
-        return failureDetector.getSilentNodes().contains(name);
+    /** Returns whether the heartbeats of {@code name} have timed out. At the start of a term no node is unresponsive. */
+    public boolean hasHeartbeatTimedOut(String name) {
+        return failureDetector.getTimedOutNodes().contains(name);
     }
 
-    /** Returns whether {@code name} has been silent for so long that its replicas should be recreated elsewhere. */
+    /** Returns whether {@code name} has been unresponsive for so long that its replicas should be recreated elsewhere. */
     public boolean isRepairDue(String name) {
         return failureDetector.isRepairDue(name, node.scheduler().getNanoTime());
     }
 
-    /** Returns the last heartbeat of {@code name} unless the node is silent. */
+    /** Returns the last heartbeat of {@code name} unless the node is unresponsive. */
     public Optional<Heartbeat> findHeartbeat(String name) {
         return failureDetector.findHeartbeat(name);
     }

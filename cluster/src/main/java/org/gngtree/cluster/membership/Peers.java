@@ -16,7 +16,7 @@ import org.gngtree.cluster.runtime.Tasks;
 
 /** Calls other nodes by name, and tracks which of them are probably down. Suspicion affects speed, never results. */
 public final class Peers {
-    /** With two heartbeat intervals added, longer than the leader needs to notice and report a silent node. */
+    /** With two heartbeat intervals added, longer than the leader needs to notice and report an unresponsive node. */
     private static final Duration SUSPICION_DURATION = Duration.ofSeconds(5);
 
     private final Scheduler scheduler;
@@ -79,7 +79,7 @@ public final class Peers {
     /** Returns whether the leader has not heard from {@code node}, or a recent call could not reach it. */
     public boolean isSuspected(String node) {
         Long failureNanoTime = failureNanoTimes.get(node);
-        return catalogClient.isSilent(node)
+        return catalogClient.hasHeartbeatTimedOut(node)
                 || (failureNanoTime != null && scheduler.getNanoTime() - failureNanoTime < getSuspicionNanos());
     }
 

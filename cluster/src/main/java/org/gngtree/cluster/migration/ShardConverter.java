@@ -69,7 +69,7 @@ public final class ShardConverter {
                 .toList();
         List<String> targets = replicas.stream()
                 .skip(1)
-                .filter(worker -> !node.catalogClient().isSilent(worker))
+                .filter(worker -> !node.catalogClient().hasHeartbeatTimedOut(worker))
                 .toList();
         Broadcast.callEach(node.scheduler(), STRAGGLER_POLICY, targets, target -> transfer.requestFetch(target, index));
         return index.withReplicas(replicas);

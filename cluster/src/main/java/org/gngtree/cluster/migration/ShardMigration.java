@@ -86,7 +86,7 @@ public final class ShardMigration {
 
     /** Returns the reason if the conversion was started and failed. */
     private Optional<String> tryConvertShard(String worker, String shardName) {
-        if (!leadership.isCurrent() || leadership.isSilent(worker) || !runningShardNames.add(shardName)) {
+        if (!leadership.isCurrent() || leadership.hasHeartbeatTimedOut(worker) || !runningShardNames.add(shardName)) {
             return Optional.empty();
         }
         try {

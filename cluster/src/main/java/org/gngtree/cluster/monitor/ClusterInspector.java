@@ -58,8 +58,8 @@ public final class ClusterInspector {
                 new HashSet<>(leadership.getCatalog().members().keySet());
         Duration timeout = Heartbeat.getInterval(pendingNodes.size()).plus(LEADER_DISCOVERY_DELAY);
         while (true) {
-            pendingNodes.removeIf(name ->
-                    leadership.isSilent(name) || leadership.findHeartbeat(name).isPresent());
+            pendingNodes.removeIf(name -> leadership.hasHeartbeatTimedOut(name)
+                    || leadership.findHeartbeat(name).isPresent());
             if (pendingNodes.isEmpty() || node.tasks().hasElapsed(startNanoTime, timeout)) {
                 return pendingNodes;
             }

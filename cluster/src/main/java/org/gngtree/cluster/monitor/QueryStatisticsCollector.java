@@ -25,7 +25,7 @@ public final class QueryStatisticsCollector {
 
     public QueryStatistics collectStatistics() {
         List<String> names = node.getCatalog().members().keySet().stream()
-                .filter(name -> !node.catalogClient().isSilent(name))
+                .filter(name -> !node.catalogClient().hasHeartbeatTimedOut(name))
                 .toList();
         SortedMap<String, QueryStatistics.Node> replies = Broadcast.callEach(
                 node.scheduler(), STRAGGLER_POLICY, names, name -> node.peers().callNode(name, READ_COUNTERS, true));

@@ -117,10 +117,10 @@ final class Coordinator {
         Tasks tasks = node.tasks();
         BooleanSupplier isCurrent = leadership::isCurrent;
         tasks.repeatWhile(
-                "Detecting silent nodes",
+                "Detecting unresponsive nodes",
                 isCurrent,
                 Heartbeat.MIN_INTERVAL.dividedBy(2),
-                leadership::updateSilentNodes);
+                leadership::updateTimedOutNodes);
         tasks.repeatWhile(
                 "Planning repairs",
                 isCurrent,

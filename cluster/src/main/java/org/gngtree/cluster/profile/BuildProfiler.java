@@ -164,7 +164,7 @@ public final class BuildProfiler {
         List<String> names = node.getCatalog().members().values().stream()
                 .map(Member::descriptor)
                 .filter(descriptor -> (role == null || descriptor.role() == role)
-                        && !node.catalogClient().isSilent(descriptor.name()))
+                        && !node.catalogClient().hasHeartbeatTimedOut(descriptor.name()))
                 .map(NodeDescriptor::name)
                 .toList();
         return Broadcast.callEach(node.scheduler(), STRAGGLER_POLICY, names, call);

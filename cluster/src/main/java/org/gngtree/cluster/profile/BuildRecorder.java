@@ -58,7 +58,7 @@ public final class BuildRecorder {
             phases.add(new Interval(phase, nanoTime, nanoTime));
             node.getCatalog().members().forEach((name, member) -> {
                 if (member.descriptor().role() == NodeRole.WORKER
-                        && !node.catalogClient().isSilent(name)) {
+                        && !node.catalogClient().hasHeartbeatTimedOut(name)) {
                     recording.workers.add(name);
                 }
             });

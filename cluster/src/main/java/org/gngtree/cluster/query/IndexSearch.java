@@ -35,7 +35,7 @@ final class IndexSearch {
 
     private final Scheduler scheduler;
     private final Deadline deadline;
-    private final ProbeDispatcher dispatcher;
+    private final ShardQueryDispatcher dispatcher;
     private final long version;
     private final QueryAdmission admission;
     private final RequestMemory memory;
@@ -44,7 +44,7 @@ final class IndexSearch {
     IndexSearch(
             Scheduler scheduler,
             Deadline deadline,
-            ProbeDispatcher dispatcher,
+            ShardQueryDispatcher dispatcher,
             long version,
             QueryAdmission admission,
             RequestMemory memory) {
@@ -65,7 +65,7 @@ final class IndexSearch {
         for (QueryProgress query : queries) {
             if (query.hasDeferredShards()) {
                 reserveAnswers(List.of(query.getQuery()), rowCount);
-                deadline.runInTime(() -> {
+                deadline.runWithDeadline(() -> {
                     runLargeSteps(query);
                     return scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
                 });
@@ -80,45 +80,47 @@ final class IndexSearch {
     }
 
     private void runInteractiveSteps(ShardRouter router, List<Query> requested, QueryPlan plan) {
-        List<Probe> probes = new ArrayList<>();
+        List<ShardQuery> shardQueries = new ArrayList<>();
         for (Query query : requested) {
             queries.add(new QueryProgress(query, memory));
-            probes.add(new Probe(query, Double.POSITIVE_INFINITY, router.selectSeedShards(query)));
+            shardQueries.add(new ShardQuery(query, Double.POSITIVE_INFINITY, router.selectSeedShards(query)));
         }
-        dispatcher.runProbes(
+        dispatcher.runQueries(
                 "seed",
-                plan.seeds() == QueryPlan.Seeds.ALL_REPLICAS ? spreadSeeds(probes) : probes,
+                plan.seeds() == QueryPlan.Seeds.ALL_REPLICAS ? spreadSeeds(shardQueries) : shardQueries,
                 plan,
-                part -> addPart(queries.get(part.probeIndex()), part));
-        List<Probe> remainingProbes = new ArrayList<>();
+                part -> addPart(queries.get(part.queryIndex()), part));
+        List<ShardQuery> remainingShardQueries = new ArrayList<>();
         for (QueryProgress query : queries) {
-            remainingProbes.add(query.createRemainingProbe(router));
+            remainingShardQueries.add(query.createRemainingShardQuery(router));
         }
-        dispatcher.runProbes("search", remainingProbes, plan, part -> addPart(queries.get(part.probeIndex()), part));
+        dispatcher.runQueries(
+                "search", remainingShardQueries, plan, part -> addPart(queries.get(part.queryIndex()), part));
     }
 
-    private List<Probe> spreadSeeds(List<Probe> probes) {
+    private List<ShardQuery> spreadSeeds(List<ShardQuery> shardQueries) {
         Map<String, List<Integer>> indexesByWorker = new TreeMap<>();
-        for (int index = 0; index < probes.size(); index++) {
-            int shard = probes.get(index).shards().nextSetBit(0);
+        for (int index = 0; index < shardQueries.size(); index++) {
+            int shard = shardQueries.get(index).shards().nextSetBit(0);
             if (shard >= 0) {
                 indexesByWorker
                         .computeIfAbsent(dispatcher.getPreferredWorker(shard), _ -> new ArrayList<>())
                         .add(index);
             }
         }
-        List<Probe> spread = new ArrayList<>(probes);
+        List<ShardQuery> spread = new ArrayList<>(shardQueries);
         for (List<Integer> indexes : indexesByWorker.values()) {
             int replicaCount = Math.min(Math.ceilDiv(indexes.size(), SEEDS_PER_REPLICA), Placement.MAX_REPLICA_COUNT);
             for (int rank = 0; rank < indexes.size(); rank++) {
-                spread.set(indexes.get(rank), probes.get(indexes.get(rank)).withReplicaIndex(rank % replicaCount));
+                spread.set(
+                        indexes.get(rank), shardQueries.get(indexes.get(rank)).withReplicaIndex(rank % replicaCount));
             }
         }
         return spread;
     }
 
     /** Refuses the request as soon as its answers are known to be too large, without waiting for other workers. */
-    private void addPart(QueryProgress query, ProbeDispatcher.Part part) {
+    private void addPart(QueryProgress query, ShardQueryDispatcher.Part part) {
         query.addPart(part);
         long hitCount = 0;
         for (QueryProgress progress : queries) {
@@ -146,21 +148,21 @@ final class IndexSearch {
             long share = ((long) limit - query.getHitCount()) / dispatcher.countWorkers(shards);
             quota = Math.min(limit, Math.max(2 * quota, share + share / 4 + 1));
             Query limited = query.getQuery().withPage(query.getQuery().getAfterId(), (int) quota);
-            dispatcher.runLargeProbes(
+            dispatcher.runLargeQueries(
                     SearchService.SEARCH_TO_LIMIT,
-                    List.of(new Probe(limited, Double.POSITIVE_INFINITY, shards)),
+                    List.of(new ShardQuery(limited, Double.POSITIVE_INFINITY, shards)),
                     part -> addPart(query, cancelIfFull(part)));
         }
     }
 
     /** A reply that is full may lack hits, even if the worker has not cancelled it. */
-    private static ProbeDispatcher.Part cancelIfFull(ProbeDispatcher.Part part) {
+    private static ShardQueryDispatcher.Part cancelIfFull(ShardQueryDispatcher.Part part) {
         Hits hits = part.result().hits();
-        int quota = part.probe().query().getMaxHitCount();
+        int quota = part.shardQuery().query().getMaxHitCount();
         return hits != null && hits.ids().length == quota && quota <= Query.MAX_HIT_COUNT
-                ? new ProbeDispatcher.Part(
-                        part.probeIndex(),
-                        part.probe(),
+                ? new ShardQueryDispatcher.Part(
+                        part.queryIndex(),
+                        part.shardQuery(),
                         part.worker(),
                         new SearchResult(null, part.result().counts()))
                 : part;
@@ -171,26 +173,26 @@ final class IndexSearch {
         int limit = query.getQuery().getMaxHitCount();
         int pageSize = Math.min(limit, 2 * limit / dispatcher.countWorkers(shards) + EXTRA_PAGE_HIT_COUNT);
         Query firstPage = query.getQuery().withPage(query.getQuery().getAfterId(), pageSize);
-        List<Probe> probes = List.of(new Probe(firstPage, Double.POSITIVE_INFINITY, shards));
-        while (!probes.isEmpty()) {
-            probes = fetchPages(query, probes);
+        List<ShardQuery> shardQueries = List.of(new ShardQuery(firstPage, Double.POSITIVE_INFINITY, shards));
+        while (!shardQueries.isEmpty()) {
+            shardQueries = fetchPages(query, shardQueries);
         }
     }
 
-    /** Adds one page per probe and worker, and returns the probes for the further pages that can enter the answer. */
-    private List<Probe> fetchPages(QueryProgress query, List<Probe> probes) {
+    /** Adds one page per shard query and worker, and returns the shard queries for the further pages that can enter the answer. */
+    private List<ShardQuery> fetchPages(QueryProgress query, List<ShardQuery> shardQueries) {
         int limit = query.getQuery().getMaxHitCount();
-        List<Probe> nextProbes = new ArrayList<>();
-        dispatcher.runLargeProbes(SearchService.SEARCH_LARGE, probes, part -> {
+        List<ShardQuery> nextShardQueries = new ArrayList<>();
+        dispatcher.runLargeQueries(SearchService.SEARCH_LARGE, shardQueries, part -> {
             Hits page = part.result().hits();
             if (page == null) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());
             }
-            int pageSize = part.probe().query().getMaxHitCount();
+            int pageSize = part.shardQuery().query().getMaxHitCount();
             if (page.ids().length == pageSize) {
                 Query nextPage = query.getQuery().withPage(page.findMaxId(), Math.min(limit, 2 * pageSize));
-                nextProbes.add(new Probe(
-                        nextPage, Double.POSITIVE_INFINITY, part.probe().shards()));
+                nextShardQueries.add(new ShardQuery(
+                        nextPage, Double.POSITIVE_INFINITY, part.shardQuery().shards()));
             }
             scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
                 addPart(query, part);
@@ -199,7 +201,7 @@ final class IndexSearch {
         });
         Hits hits = scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
         long endId = hits.ids().length == limit ? hits.findMaxId() : Long.MAX_VALUE;
-        nextProbes.removeIf(probe -> probe.query().getAfterId() >= endId);
-        return nextProbes;
+        nextShardQueries.removeIf(shardQuery -> shardQuery.query().getAfterId() >= endId);
+        return nextShardQueries;
     }
 }

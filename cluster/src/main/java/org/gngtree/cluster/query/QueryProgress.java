@@ -27,29 +27,29 @@ final class QueryProgress {
         this.accumulator = new HitAccumulator(query, memory);
     }
 
-    void addPart(ProbeDispatcher.Part part) {
+    void addPart(ShardQueryDispatcher.Part part) {
         Hits hits = part.result().hits();
         if (hits == null && query instanceof Query.Knn) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());
         }
         if (hits == null) {
-            deferredShards.or(part.probe().shards());
+            deferredShards.or(part.shardQuery().shards());
             deferredHitCount += part.result().counts().getHitCount();
             return;
         }
 
-        searchedShards.or(part.probe().shards());
+        searchedShards.or(part.shardQuery().shards());
 
         counts.addCounts(part.result().counts());
         accumulator.addHits(hits);
     }
 
-    /** Returns the probe for the shards that are not searched yet and that the hits so far do not exclude. */
-    Probe createRemainingProbe(ShardRouter router) {
+    /** Returns the shard query for the shards that are not searched yet and that the hits so far do not exclude. */
+    ShardQuery createRemainingShardQuery(ShardRouter router) {
         double bound = getHits().getBound(query);
         BitSet shards = router.selectShards(query, bound);
         shards.andNot(searchedShards);
-        return new Probe(query, bound, shards);
+        return new ShardQuery(query, bound, shards);
     }
 
     Query getQuery() {
@@ -77,7 +77,7 @@ final class QueryProgress {
         return accumulator.getHits();
     }
 
-    Explanation createExplanation(long versionRowCount, ProbeDispatcher dispatcher) {
+    Explanation createExplanation(long versionRowCount, ShardQueryDispatcher dispatcher) {
         return new Explanation(
                 Math.max(0, versionRowCount - counts.getFilteredRowCount()),
                 counts.getFilteredRowCount(),

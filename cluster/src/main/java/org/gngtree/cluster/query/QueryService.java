@@ -135,13 +135,15 @@ public final class QueryService {
         try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())) {
             List<Query> queries = QueryParser.parseQueries(requests);
             PinnedVersion pinned = findLocalVersion(dataset, first)
-                    .orElseGet(() -> deadline.runInTime(() -> pinVersion(dataset, first)));
+                    .orElseGet(() -> deadline.runWithDeadline(() -> pinVersion(dataset, first)));
             checkDimensions(pinned, dataset, queries);
             BuildKey build = pinned.catalog().getBuildKey(pinned.version().buildId());
             ManifestCache.LoadedManifest loaded = manifests
                     .findManifest(build)
-                    .orElseGet(() -> deadline.runInTime(() -> manifests.getManifest(pinned.catalog(), build.id())));
-            ProbeDispatcher dispatcher = new ProbeDispatcher(node, routes, pinned.catalog(), build, deadline, memory);
+                    .orElseGet(
+                            () -> deadline.runWithDeadline(() -> manifests.getManifest(pinned.catalog(), build.id())));
+            ShardQueryDispatcher dispatcher =
+                    new ShardQueryDispatcher(node, routes, pinned.catalog(), build, deadline, memory);
             List<QueryProgress> results = new IndexSearch(
                             node.scheduler(),
                             deadline,

@@ -13,28 +13,28 @@ import org.gngtree.core.search.SearchResult;
 
 /** The binary form of search messages, which are the most frequent ones in a cluster. */
 public final class SearchCodecs {
-    /** Layout: int64 build id, int64 content hash, int64 timeout, then per probe: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Layout: int64 build id, int64 content hash, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
-    /** Layout: int64 worker time, then per probe: the counts, then the hits, which are empty if the probe was cancelled. */
+    /** Layout: int64 worker time, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
     public static final Codec<SearchReply> REPLY = new Codec<>(SearchCodecs::encodeReply, SearchCodecs::decodeReply);
 
     private SearchCodecs() {}
 
     private static byte[] encodeRequest(SearchRequest request) {
         List<byte[]> fields = new ArrayList<>();
-        for (Probe probe : request.probes()) {
-            fields.add(probe.query().toBytes());
-            fields.add(encodeShards(probe.shards()));
+        for (ShardQuery shardQuery : request.shardQueries()) {
+            fields.add(shardQuery.query().toBytes());
+            fields.add(encodeShards(shardQuery.shards()));
         }
-        ByteBuffer buffer =
-                Codec.allocateBulk(3 * Long.BYTES + request.probes().size() * (Double.BYTES + 1) + sumSizes(fields));
+        ByteBuffer buffer = Codec.allocateBulk(
+                3 * Long.BYTES + request.shardQueries().size() * (Double.BYTES + 1) + sumSizes(fields));
         buffer.putLong(request.build().id())
                 .putLong(request.build().contentHash())
                 .putLong(request.timeoutNanos());
-        for (int index = 0; index < request.probes().size(); index++) {
-            Probe probe = request.probes().get(index);
-            buffer.putDouble(probe.bound()).put((byte) probe.replicaIndex());
+        for (int index = 0; index < request.shardQueries().size(); index++) {
+            ShardQuery shardQuery = request.shardQueries().get(index);
+            buffer.putDouble(shardQuery.bound()).put((byte) shardQuery.replicaIndex());
             putField(buffer, fields.get(2 * index));
             putField(buffer, fields.get(2 * index + 1));
         }
@@ -45,14 +45,14 @@ public final class SearchCodecs {
         ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
         BuildKey build = new BuildKey(buffer.getLong(), buffer.getLong());
         long timeoutNanos = buffer.getLong();
-        List<Probe> probes = new ArrayList<>();
+        List<ShardQuery> shardQueries = new ArrayList<>();
         while (buffer.hasRemaining()) {
             double bound = buffer.getDouble();
             int replicaIndex = buffer.get();
-            probes.add(
-                    new Probe(Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
+            shardQueries.add(new ShardQuery(
+                    Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(build, timeoutNanos, probes);
+        return new SearchRequest(build, timeoutNanos, shardQueries);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */

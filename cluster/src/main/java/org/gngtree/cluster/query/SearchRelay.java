@@ -21,7 +21,7 @@ import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
 import org.jspecify.annotations.Nullable;
 
-/** The inner level of the fan-out tree: runs another node's probes on the workers, and merges their results. */
+/** The inner level of the fan-out tree: runs another node's shard queries on the workers, and merges their results. */
 final class SearchRelay {
     static final RpcMethod<SearchRequest, SearchReply> RELAY =
             SearchService.defineSearch("query.relay", RpcMethod.Purpose.QUERY);
@@ -45,28 +45,28 @@ final class SearchRelay {
 
     private SearchReply relayRequest(SearchRequest request) {
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
-            memory.addBytes(Probe.estimateBytes(request.probes()));
-            SearchReply reply = runProbes(request, memory);
+            memory.addBytes(ShardQuery.estimateBytes(request.shardQueries()));
+            SearchReply reply = runQueries(request, memory);
             node.rpc().awaitSendQueues(RELAY.purpose());
             return reply;
         }
     }
 
-    private SearchReply runProbes(SearchRequest request, RequestMemory memory) {
+    private SearchReply runQueries(SearchRequest request, RequestMemory memory) {
         connectionWarmer.recordUse();
         List<MergedResult> merged = new ArrayList<>();
-        for (Probe probe : request.probes()) {
-            merged.add(new MergedResult(probe.query(), SearchService.getRowLimit(request), memory));
+        for (ShardQuery shardQuery : request.shardQueries()) {
+            merged.add(new MergedResult(shardQuery.query(), SearchService.getRowLimit(request), memory));
         }
         try (Deadline deadline =
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
-            ProbeDispatcher dispatcher =
-                    new ProbeDispatcher(node, routes, findCatalog(request.build()), request.build(), deadline, memory);
-            dispatcher.runProbes(
+            ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
+                    node, routes, findCatalog(request.build()), request.build(), deadline, memory);
+            dispatcher.runQueries(
                     "relay",
-                    request.probes(),
+                    request.shardQueries(),
                     DIRECT_PLAN,
-                    part -> merged.get(part.probeIndex()).addResult(part.result()));
+                    part -> merged.get(part.queryIndex()).addResult(part.result()));
             List<SearchResult> results = new ArrayList<>();
             merged.forEach(result -> results.add(result.getResult()));
             return new SearchReply(results, dispatcher.getMaxWorkerNanos());
@@ -93,7 +93,7 @@ final class SearchRelay {
         return catalog.blobs().containsKey(build.getManifestName());
     }
 
-    /** A probe counts as cancelled if any worker cancelled it, or if a range query has too many hits for one reply. */
+    /** A shard query counts as cancelled if any worker cancelled it, or if a range query has too many hits for one reply. */
     private static final class MergedResult {
         private final SearchCounts counts = new SearchCounts();
         private final int hitLimit;

@@ -7,7 +7,7 @@ import org.gngtree.core.search.SearchResult;
 /**
  * The reply to a {@link SearchRequest}.
  *
- * @param results one per probe
+ * @param results one per shard query
  * @param workerNanos the time from the arrival of the request to the end of the search; from a relay, its workers' longest
  */
 public record SearchReply(List<SearchResult> results, long workerNanos) {

@@ -4,8 +4,8 @@ import java.util.List;
 import org.gngtree.cluster.catalog.BuildKey;
 
 /**
- * All probes of one request for one worker or relay.
+ * All shard queries of one request for one worker or relay.
  *
- * @param timeoutNanos how long the sender still waits; the worker then cancels the probes
+ * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  */
-record SearchRequest(BuildKey build, long timeoutNanos, List<Probe> probes) {}
+record SearchRequest(BuildKey build, long timeoutNanos, List<ShardQuery> shardQueries) {}

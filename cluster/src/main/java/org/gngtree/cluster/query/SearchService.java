@@ -37,7 +37,7 @@ public final class SearchService {
     static final RpcMethod<SearchRequest, SearchReply> SEARCH_LARGE =
             defineSearch("query.search-large", RpcMethod.Purpose.LARGE_QUERY);
 
-    /** Like {@link #SEARCH_LARGE}, but cancels a probe once it has as many hits as its limit, instead of seeking the smallest ids. */
+    /** Like {@link #SEARCH_LARGE}, but cancels a shard query once it has as many hits as its limit, instead of seeking the smallest ids. */
     static final RpcMethod<SearchRequest, SearchReply> SEARCH_TO_LIMIT =
             defineSearch("query.search-to-limit", RpcMethod.Purpose.LARGE_QUERY);
 
@@ -109,7 +109,9 @@ public final class SearchService {
     /** Returns how many rows each range query of {@code request} may compare at the interactive priority. */
     static int getRowLimit(SearchRequest request) {
         return Math.clamp(
-                4L * MAX_COMPARED_ROW_COUNT / request.probes().size(), MIN_COMPARED_ROW_LIMIT, MAX_COMPARED_ROW_COUNT);
+                4L * MAX_COMPARED_ROW_COUNT / request.shardQueries().size(),
+                MIN_COMPARED_ROW_LIMIT,
+                MAX_COMPARED_ROW_COUNT);
     }
 
     private static BiPredicate<Query, SearchCounts> createSizeLimit(SearchRequest request) {
@@ -125,19 +127,19 @@ public final class SearchService {
                 .registerAsyncHandler(
                         method,
                         request -> admission.holdMessage(
-                                Probe.estimateBytes(request.probes()),
+                                ShardQuery.estimateBytes(request.shardQueries()),
                                 () -> startSearch(request, method.purpose(), sizeLimit.apply(request))));
     }
 
-    /** Cancels every probe at the request's timeout, and a range query once {@code isTooLarge} holds. */
+    /** Cancels every shard query at the request's timeout, and a range query once {@code isTooLarge} holds. */
     private CompletableFuture<SearchReply> startSearch(
             SearchRequest request, RpcMethod.Purpose purpose, BiPredicate<Query, SearchCounts> isTooLarge) {
         long startNanoTime = node.scheduler().getNanoTime();
         Predicate<SearchCounts> isExpired =
                 _ -> node.scheduler().getNanoTime() - startNanoTime >= request.timeoutNanos();
         BitSet allShards = new BitSet();
-        for (Probe probe : request.probes()) {
-            allShards.or(probe.shards());
+        for (ShardQuery shardQuery : request.shardQueries()) {
+            allShards.or(shardQuery.shards());
         }
         List<String> names = new ArrayList<>();
         for (int index = allShards.nextSetBit(0); index >= 0; index = allShards.nextSetBit(index + 1)) {
@@ -147,15 +149,18 @@ public final class SearchService {
                     Map<Integer, ShardIndex> shardsByIndex = mapShards(allShards, open);
                     Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
                     List<IndexTask> tasks = new ArrayList<>();
-                    for (Probe probe : request.probes()) {
-                        Predicate<SearchCounts> shouldCancel = probe.query() instanceof Query.Knn
+                    for (ShardQuery shardQuery : request.shardQueries()) {
+                        Predicate<SearchCounts> shouldCancel = shardQuery.query() instanceof Query.Knn
                                 ? isExpired
-                                : isExpired.or(counts -> isTooLarge.test(probe.query(), counts));
+                                : isExpired.or(counts -> isTooLarge.test(shardQuery.query(), counts));
                         IndexTask task = new IndexTask(
-                                selectShards(probe, shardsByIndex), probe.query(), probe.bound(), shouldCancel);
+                                selectShards(shardQuery, shardsByIndex),
+                                shardQuery.query(),
+                                shardQuery.bound(),
+                                shouldCancel);
                         tasks.add(
                                 manifest.isPresent()
-                                        ? task.withRouter(manifest.get().router(), probe.shards())
+                                        ? task.withRouter(manifest.get().router(), shardQuery.shards())
                                         : task);
                     }
                     ShardRows rows = rowServices.createShardRows(new ShardRows.Scope(
@@ -176,10 +181,10 @@ public final class SearchService {
         return shardsByIndex;
     }
 
-    private static List<ShardIndex> selectShards(Probe probe, Map<Integer, ShardIndex> shardsByIndex) {
+    private static List<ShardIndex> selectShards(ShardQuery shardQuery, Map<Integer, ShardIndex> shardsByIndex) {
         List<ShardIndex> selected = new ArrayList<>();
         shardsByIndex.forEach((index, shard) -> {
-            if (probe.shards().get(index)) {
+            if (shardQuery.shards().get(index)) {
                 selected.add(shard);
             }
         });

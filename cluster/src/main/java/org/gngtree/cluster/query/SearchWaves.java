@@ -10,7 +10,7 @@ import org.gngtree.core.shard.ShardIndex;
 
 /**
  * The tasks of one search request in groups that run one after another, and their estimated memory. All tasks of a wave
- * hold their working memory at the same time, so waves keep it bounded however many probes a request has.
+ * hold their working memory at the same time, so waves keep it bounded however many shard queries a request has.
  */
 record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
     /** The lookup tables of a task. */
@@ -22,8 +22,8 @@ record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
     /** A candidate's bounds, its row index and id in a request, and its measurement. */
     private static final int BYTES_PER_CANDIDATE = 64;
 
-    /** A batch is divided among threads, which overlaps its reads. The probes of a slice share passes over the codes. */
-    private static final int MIN_SLICE_PROBE_COUNT = 6;
+    /** A batch is divided among threads, which overlaps its reads. The shard queries of a slice share passes over the codes. */
+    private static final int MIN_SLICE_QUERY_COUNT = 6;
 
     /** The hits, their encoded form and the message. */
     private static final int REPLY_COPY_COUNT = 3;
@@ -49,7 +49,7 @@ record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
 
     /** Divides {@code wave} into the slices that run at the same time. */
     static List<List<IndexTask>> splitWave(List<IndexTask> wave, int maxSliceCount) {
-        return splitEvenly(wave, Math.clamp(wave.size() / MIN_SLICE_PROBE_COUNT, 1, maxSliceCount));
+        return splitEvenly(wave, Math.clamp(wave.size() / MIN_SLICE_QUERY_COUNT, 1, maxSliceCount));
     }
 
     private static List<List<IndexTask>> splitEvenly(List<IndexTask> tasks, int partCount) {

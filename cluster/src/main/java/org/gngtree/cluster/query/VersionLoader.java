@@ -92,7 +92,7 @@ public final class VersionLoader {
     private <Q, R> SortedMap<String, R> callReachableNodes(
             RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
         List<String> names = node.getCatalog().members().keySet().stream()
-                .filter(name -> !node.catalogClient().isSilent(name))
+                .filter(name -> !node.catalogClient().hasHeartbeatTimedOut(name))
                 .toList();
         return Broadcast.callEach(
                 node.scheduler(),

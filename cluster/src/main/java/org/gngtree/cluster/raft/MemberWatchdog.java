@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects a member that Ratis has closed, storage that hangs and connections that have gone silent. A leader commits
+ * Detects a member that Ratis has closed, storage that hangs and connections that have gone unresponsive. A leader commits
  * only what it has flushed itself but keeps sending heartbeats, so its hung disk would block the whole group.
  */
 final class MemberWatchdog {
@@ -52,7 +52,9 @@ final class MemberWatchdog {
             RatisMember.stepDown(division);
         }
         member.snapshotIfLogIsLarge();
-        GatedRpc.fromDivision(division).getRunningAppenders().forEach(RewindingLogAppender::resetConnectionIfSilent);
+        GatedRpc.fromDivision(division)
+                .getRunningAppenders()
+                .forEach(RewindingLogAppender::resetConnectionIfUnresponsive);
     }
 
     /** Reading needs a lock that a thread blocked on the disk may hold. */

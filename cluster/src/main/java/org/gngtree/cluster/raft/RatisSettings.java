@@ -60,7 +60,7 @@ final class RatisSettings {
         RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
         GrpcConfigKeys.Server.setHost(properties, options.bindHost());
         GrpcConfigKeys.Server.setPort(properties, Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
-        // Heartbeats share the connection of the entries, so that their replies show whether it has gone silent.
+        // Heartbeats share the connection of the entries, so that their replies show whether it has gone unresponsive.
         GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
         // The default delay grows to 5 s, longer than an election timeout.
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,5, 250ms," + Integer.MAX_VALUE / 2);

@@ -43,7 +43,7 @@ final class RewindingLogAppender extends GrpcLogAppender {
      * coincides with the start or the failure of a stream can leave Ratis with a dead stream on the old connection,
      * which it keeps for the rest of the term. Only a new term replaces the appender.
      */
-    void resetConnectionIfSilent() {
+    void resetConnectionIfUnresponsive() {
         long silenceMillis = getFollower().getLastRpcResponseTime().elapsedTimeMs();
         if (silenceMillis < MIN_RESET_INTERVAL_MILLIS) {
             nextResetMillis = MIN_RESET_INTERVAL_MILLIS;

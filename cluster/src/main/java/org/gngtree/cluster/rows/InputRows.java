@@ -21,6 +21,7 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
 
 /**
@@ -59,7 +60,7 @@ public final class InputRows {
      */
     public List<double[]> measureRows(
             BuildKey build, List<RowRequest> requests, RpcMethod.Purpose purpose, Deadline deadline) {
-        ChunkLocator locator = findLocalInput(build).orElseGet(() -> deadline.runInTime(() -> fetchInput(build)));
+        ChunkLocator locator = findLocalInput(build).orElseGet(() -> deadline.runWithDeadline(() -> fetchInput(build)));
         MeasurementBatch batch = new MeasurementBatch(requests);
         for (int start = 0; start < batch.getRowCount(); ) {
             MeasurementBatch.Round round = batch.createRound(start, MAX_ROUND_QUERY_BYTES);

@@ -47,7 +47,7 @@ public final class ReplyAdmission {
                 .thenCompose(reservation -> startWithReservation(
                         reservation,
                         cost.replyBytes > MAX_SMALL_MESSAGE_BYTES
-                                ? rpc.watchSendQueues(purpose.lane)
+                                ? rpc.watchSendQueues(purpose.trafficClass)
                                 : CompletableFuture.completedFuture(null),
                         producer));
     }

@@ -41,27 +41,27 @@ public final class Rpc {
     }
 
     /**
-     * Returns what {@code producer} returns, once the bulk lane's send queues have room. Callers bound only their own
+     * Returns what {@code producer} returns, once the bulk traffic class's send queues have room. Callers bound only their own
      * calls, so without this the replies of one node would grow with the number of its peers.
      */
     public <R> R produceBulkReply(Supplier<R> producer) {
         return Tasks.runWithPermit(replyPermits, () -> {
-            watchSendQueues(Transport.Lane.BULK).join();
+            watchSendQueues(Transport.TrafficClass.BULK).join();
             return producer.get();
         });
     }
 
     /** Waits until the send queues have room for a reply with {@code purpose}. */
     public void awaitSendQueues(RpcMethod.Purpose purpose) {
-        watchSendQueues(purpose.lane).join();
+        watchSendQueues(purpose.trafficClass).join();
     }
 
-    /** Returns a future that completes once the send queues of {@code lane} have room. A silent peer's queue is discarded. */
-    CompletableFuture<Boolean> watchSendQueues(Transport.Lane lane) {
-        return transport.getQueuedBytes(lane) <= maxQueuedBytes
+    /** Returns a future that completes once the send queues of {@code trafficClass} have room. An unresponsive peer's queue is discarded. */
+    CompletableFuture<Boolean> watchSendQueues(Transport.TrafficClass trafficClass) {
+        return transport.getQueuedBytes(trafficClass) <= maxQueuedBytes
                 ? CompletableFuture.completedFuture(true)
                 : tasks.forkTask(() -> {
-                    while (transport.getQueuedBytes(lane) > maxQueuedBytes) {
+                    while (transport.getQueuedBytes(trafficClass) > maxQueuedBytes) {
                         tasks.sleep(QUEUE_POLL_INTERVAL);
                     }
                     return true;
@@ -105,7 +105,7 @@ public final class Rpc {
     public <Q, R> R callAddress(String address, RpcMethod<Q, R> method, Q request) {
         byte[] requestBytes = method.requestCodec().encoder().apply(request);
         CompletableFuture<byte[]> future =
-                transport.sendRequest(address, method.purpose().lane, method.name(), requestBytes);
+                transport.sendRequest(address, method.purpose().trafficClass, method.name(), requestBytes);
         if (!tasks.awaitDone(future, method.timeout())) {
             future.completeExceptionally(
                     new IOException("no reply within " + method.timeout().toSeconds() + " s"));
@@ -131,13 +131,13 @@ public final class Rpc {
 
     /**
      * Like {@link #callAddress}, without blocking, metering or the method's timeout. The call still fails if the peer is
-     * silent. Dependent actions of the future must not block.
+     * unresponsive. Dependent actions of the future must not block.
      */
     public <Q, R> CompletableFuture<R> startCall(String address, RpcMethod<Q, R> method, Q request) {
         return transport
                 .sendRequest(
                         address,
-                        method.purpose().lane,
+                        method.purpose().trafficClass,
                         method.name(),
                         method.requestCodec().encoder().apply(request))
                 .handle((reply, error) -> {

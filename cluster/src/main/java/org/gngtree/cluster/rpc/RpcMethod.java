@@ -9,7 +9,7 @@ public record RpcMethod<Q, R>(
         String name, Purpose purpose, Duration timeout, Codec<Q> requestCodec, Codec<R> replyCodec) {
 
     /**
-     * The timeout of calls whose duration depends on the data. It is a last resort: the transport detects a silent
+     * The timeout of calls whose duration depends on the data. It is a last resort: the transport detects an unresponsive
      * peer, and hedging replaces a slow one.
      */
     public static final Duration LONG_TIMEOUT = Duration.ofMinutes(30);
@@ -25,20 +25,20 @@ public record RpcMethod<Q, R>(
         return new RpcMethod<>(name, purpose, LONG_TIMEOUT, Codec.createCbor(requestType), Codec.BULK);
     }
 
-    /** Selects the transport lane, and the category under which a build's traffic is reported. */
+    /** Selects the traffic class, and the category under which a build's traffic is reported. */
     public enum Purpose {
-        CONTROL(Transport.Lane.INTERACTIVE),
-        QUERY(Transport.Lane.INTERACTIVE),
-        LARGE_QUERY(Transport.Lane.BULK),
-        STATISTICS(Transport.Lane.BULK),
-        TRAINING(Transport.Lane.BULK),
-        SHUFFLE(Transport.Lane.BULK),
-        REPLICATION(Transport.Lane.BULK);
+        CONTROL(Transport.TrafficClass.INTERACTIVE),
+        QUERY(Transport.TrafficClass.INTERACTIVE),
+        LARGE_QUERY(Transport.TrafficClass.BULK),
+        STATISTICS(Transport.TrafficClass.BULK),
+        TRAINING(Transport.TrafficClass.BULK),
+        SHUFFLE(Transport.TrafficClass.BULK),
+        REPLICATION(Transport.TrafficClass.BULK);
 
-        final Transport.Lane lane;
+        final Transport.TrafficClass trafficClass;
 
-        Purpose(Transport.Lane lane) {
-            this.lane = lane;
+        Purpose(Transport.TrafficClass trafficClass) {
+            this.trafficClass = trafficClass;
         }
     }
 }

@@ -27,7 +27,7 @@ public final class TrafficMeter {
     }
 
     void addBulkBytes(RpcMethod<?, ?> method, long sentCount, long receivedCount) {
-        if (method.purpose().lane == Transport.Lane.BULK) {
+        if (method.purpose().trafficClass == Transport.TrafficClass.BULK) {
             sentBytes.addAndGet(sentCount);
             receivedBytes.addAndGet(receivedCount);
         }

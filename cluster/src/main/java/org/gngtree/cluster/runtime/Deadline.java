@@ -81,7 +81,7 @@ public final class Deadline implements AutoCloseable {
     }
 
     /** Runs {@code task}, which may block for any time, on another thread, and waits for it until the deadline. */
-    public <T> T runInTime(Supplier<T> task) {
+    public <T> T runWithDeadline(Supplier<T> task) {
         CompletableFuture<T> result = new Tasks(scheduler).forkTask(task);
         Tasks.joinUnwrapped(CompletableFuture.anyOf(result, expiry));
         return result.join();

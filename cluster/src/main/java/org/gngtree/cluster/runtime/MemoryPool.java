@@ -52,10 +52,10 @@ public enum MemoryPool {
     /** The part of {@link #BUILD_CACHE} that resident rows may take, which leaves room for tree node ids and samples. */
     public static final double RESIDENT_ROW_FRACTION = 1.0 / 5;
 
-    /** Partially received messages, per transport lane. */
+    /** Partially received messages, per traffic class. */
     public static final double RECEIVE_FRACTION = 1.0 / 16;
 
-    /** Messages that wait to be sent, per transport lane. Above it, no large reply is produced. */
+    /** Messages that wait to be sent, per traffic class. Above it, no large reply is produced. */
     public static final double SEND_QUEUE_FRACTION = 1.0 / 32;
 
     /** The page cache that preloaded rows may fill, in relation to the heap, which is 55% of the machine's memory. */

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.runtime;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** Request-response messaging between nodes. Neither side modifies an array after passing it. */
@@ -9,14 +10,14 @@ public interface Transport {
     /**
      * Sends a request to {@code address} (host:port) without blocking. The request is delivered at most once.
      *
-     * <p>The future fails with an {@link IOException} if the connection is refused or breaks, or if the peer is silent
+     * <p>The future fails with an {@link IOException} if the connection is refused or breaks, or if the peer is unresponsive
      * for the liveness timeout, as in a pause or a partition. A responsive peer may take any time to reply.
      * Completing or cancelling the future abandons the call. Dependent actions must not block.
      */
-    CompletableFuture<byte[]> sendRequest(String address, Lane lane, String method, byte[] request);
+    CompletableFuture<byte[]> sendRequest(String address, TrafficClass trafficClass, String method, byte[] request);
 
-    /** Returns the payload bytes that wait to be sent on {@code lane}. */
-    default long getQueuedBytes(Lane lane) {
+    /** Returns the payload bytes that wait to be sent on {@code trafficClass}. */
+    default long getQueuedBytes(TrafficClass trafficClass) {
         return 0;
     }
 
@@ -24,7 +25,7 @@ public interface Transport {
     void startListening(Handler handler);
 
     /** Traffic classes use separate connections, so that a query never queues behind a bulk transfer. */
-    enum Lane {
+    enum TrafficClass {
         INTERACTIVE,
         BULK
     }

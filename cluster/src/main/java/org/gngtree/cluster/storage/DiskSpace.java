@@ -32,7 +32,7 @@ public final class DiskSpace {
             workerCount++;
             NodeDescriptor worker = member.descriptor();
             Optional<Heartbeat> heartbeat = leadership.findHeartbeat(worker.name());
-            hasPendingReports |= heartbeat.isEmpty() && !leadership.isSilent(worker.name());
+            hasPendingReports |= heartbeat.isEmpty() && !leadership.hasHeartbeatTimedOut(worker.name());
             oldestRevision = Math.min(
                     oldestRevision, heartbeat.map(Heartbeat::reconciledRevision).orElse(Long.MAX_VALUE));
             String host = worker.address().replaceFirst(":\\d+$", "");
@@ -79,7 +79,7 @@ public final class DiskSpace {
         return usableBytes.stream().filter(bytes -> bytes >= minBytes).count();
     }
 
-    /** Returns whether full disks prevent {@code replicaCount} replicas of a file, whatever the silent workers have. */
+    /** Returns whether full disks prevent {@code replicaCount} replicas of a file, whatever the unresponsive workers have. */
     public boolean isExhausted(long fileBytes, int replicaCount) {
         long fullCount = getReportCount() - countWorkersWithSpace(fileBytes);
         return fullCount > 0 && workerCount - fullCount < replicaCount;

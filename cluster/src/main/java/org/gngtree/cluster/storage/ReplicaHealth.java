@@ -29,7 +29,10 @@ public final class ReplicaHealth {
             states.put(
                     name,
                     new MemberState(
-                            heartbeat, member.acceptsData(), leadership.isSilent(name), leadership.isRepairDue(name)));
+                            heartbeat,
+                            member.acceptsData(),
+                            leadership.hasHeartbeatTimedOut(name),
+                            leadership.isRepairDue(name)));
             if (heartbeat != null) {
                 heartbeat
                         .unlistedBlobs()
@@ -61,7 +64,7 @@ public final class ReplicaHealth {
     /** Returns whether a replica of {@code blob} is on a live worker that does not report it missing. */
     public boolean isReadable(Blob blob) {
         for (String worker : blob.replicas()) {
-            if (!getState(worker).isSilent() && !reportsMissing(worker, blob)) {
+            if (!getState(worker).hasHeartbeatTimedOut() && !reportsMissing(worker, blob)) {
                 return true;
             }
         }
@@ -119,5 +122,5 @@ public final class ReplicaHealth {
     }
 
     private record MemberState(
-            @Nullable Heartbeat heartbeat, boolean acceptsData, boolean isSilent, boolean isRepairDue) {}
+            @Nullable Heartbeat heartbeat, boolean acceptsData, boolean hasHeartbeatTimedOut, boolean isRepairDue) {}
 }

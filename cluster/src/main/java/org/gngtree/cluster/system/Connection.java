@@ -42,7 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long nextCallId;
     private int activeRequestCount;
     private boolean tickScheduled;
-    private int silentTickCount;
+    private int idleTickCount;
     private int ticksSinceSend;
 
     /** Creates a connection that queues its frames until {@link #startWriting} is called. */
@@ -91,7 +91,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void startWriting(Channel connectedChannel) {
-        silentTickCount = 0;
+        idleTickCount = 0;
         writer.attachChannel(connectedChannel);
     }
 
@@ -114,7 +114,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         owner.removeConnection(peerAddress, this);
         writer.discardAll();
         if (channel != null && channel.isOpen()) {
-            // Bypasses the TLS handler, which would wait for a silent peer to accept its close_notify.
+            // Bypasses the TLS handler, which would wait for an unresponsive peer to accept its close_notify.
             channel.pipeline().firstContext().close();
         }
         List<CompletableFuture<byte[]>> replies = List.copyOf(calls.values());
@@ -140,7 +140,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Netty fires this event after each read from the socket, also if it ends within a frame or TLS record. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        silentTickCount = 0;
+        idleTickCount = 0;
         scheduleTick();
     }
 
@@ -243,8 +243,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void checkLiveness() {
         tickScheduled = false;
-        silentTickCount = isWaitingForPeer() && !reader.isSuspended() ? silentTickCount + 1 : 0;
-        if (silentTickCount >= TIMEOUT_TICK_COUNT) {
+        idleTickCount = isWaitingForPeer() && !reader.isSuspended() ? idleTickCount + 1 : 0;
+        if (idleTickCount >= TIMEOUT_TICK_COUNT) {
             failConnection("no byte received for %d ms".formatted(livenessTimeout.toMillis()), null);
         } else if (++ticksSinceSend >= HEARTBEAT_TICK_COUNT && isPeerWaiting() && writer.isIdle()) {
             sendFrame(Frame.HEARTBEAT);

@@ -13,21 +13,22 @@ import org.gngtree.cluster.runtime.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The listening socket. It reads the lane code of each new connection and passes the socket to that lane's pool. */
+/** The listening socket. It reads the traffic class code of each new connection and passes the socket to that traffic class's pool. */
 final class ConnectionAcceptor implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
-    /** Holds a connection from each of 1,000 peers on both lanes. Linux caps it at {@code net.core.somaxconn}. */
+    /** Holds a connection from each of 1,000 peers on both traffic classes. Linux caps it at {@code net.core.somaxconn}. */
     private static final int BACKLOG = 4096;
 
-    private static final int LANE_CODE_TIMEOUT_MILLIS = 10_000;
+    private static final int CLASS_CODE_TIMEOUT_MILLIS = 10_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final ServerSocketChannel serverSocket;
     private final Thread thread = Thread.ofPlatform().daemon().name("acceptor").unstarted(this::acceptConnections);
-    private final Map<Transport.Lane, ConnectionPool> pools;
+    private final Map<Transport.TrafficClass, ConnectionPool> pools;
 
-    ConnectionAcceptor(InetSocketAddress address, Map<Transport.Lane, ConnectionPool> pools) throws IOException {
+    ConnectionAcceptor(InetSocketAddress address, Map<Transport.TrafficClass, ConnectionPool> pools)
+            throws IOException {
         this.pools = pools;
         serverSocket = ServerSocketChannel.open();
         try {
@@ -73,7 +74,7 @@ final class ConnectionAcceptor implements Closeable {
 
     private void routeSocket(SocketChannel socket) {
         try {
-            socket.socket().setSoTimeout(LANE_CODE_TIMEOUT_MILLIS);
+            socket.socket().setSoTimeout(CLASS_CODE_TIMEOUT_MILLIS);
             findPool((byte) socket.socket().getInputStream().read()).adoptSocket(socket);
         } catch (IOException | RuntimeException exception) {
             LOGGER.debug("dropping a new connection", exception);
@@ -85,12 +86,12 @@ final class ConnectionAcceptor implements Closeable {
         }
     }
 
-    private ConnectionPool findPool(byte laneCode) throws IOException {
-        for (Map.Entry<Transport.Lane, ConnectionPool> pool : pools.entrySet()) {
-            if (ConnectionPool.getLaneCode(pool.getKey()) == laneCode) {
+    private ConnectionPool findPool(byte trafficClassCode) throws IOException {
+        for (Map.Entry<Transport.TrafficClass, ConnectionPool> pool : pools.entrySet()) {
+            if (ConnectionPool.getTrafficClassCode(pool.getKey()) == trafficClassCode) {
                 return pool.getValue();
             }
         }
-        throw new IOException("lane code " + laneCode + " is unknown");
+        throw new IOException("traffic class code " + trafficClassCode + " is unknown");
     }
 }

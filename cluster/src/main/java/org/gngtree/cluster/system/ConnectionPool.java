@@ -18,13 +18,13 @@ import java.util.stream.IntStream;
 import org.gngtree.cluster.runtime.Transport;
 
 /**
- * The connections and network threads of one lane. There is one connection per peer, opened by whichever side sends
+ * The connections and network threads of one traffic class. There is one connection per peer, opened by whichever side sends
  * first. If both open one at the same time, both connections remain usable.
  */
 final class ConnectionPool implements Connection.Owner, AutoCloseable {
     private static final int PROTOCOL_VERSION = 1;
 
-    private final Transport.Lane lane;
+    private final Transport.TrafficClass trafficClass;
     private final TransportOptions options;
     private final RequestDispatcher dispatcher;
     private final Executor resolver;
@@ -32,22 +32,26 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
     private final AtomicInteger nextThreadIndex = new AtomicInteger();
     private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
-    ConnectionPool(Transport.Lane lane, TransportOptions options, RequestDispatcher dispatcher, Executor resolver) {
-        this.lane = lane;
+    ConnectionPool(
+            Transport.TrafficClass trafficClass,
+            TransportOptions options,
+            RequestDispatcher dispatcher,
+            Executor resolver) {
+        this.trafficClass = trafficClass;
         this.options = options;
         this.dispatcher = dispatcher;
         this.resolver = resolver;
-        int threadCount =
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, lane == Transport.Lane.BULK ? 8 : 2);
-        String namePrefix = lane.name().toLowerCase(Locale.ROOT) + "-io-";
+        int threadCount = Math.clamp(
+                Runtime.getRuntime().availableProcessors() / 4, 1, trafficClass == Transport.TrafficClass.BULK ? 8 : 2);
+        String namePrefix = trafficClass.name().toLowerCase(Locale.ROOT) + "-io-";
         this.threads = IntStream.range(0, threadCount)
                 .mapToObj(index -> NetworkThread.start(namePrefix + index, options.receiveBudgetBytes() / threadCount))
                 .toList();
     }
 
-    /** Returns the first byte of a connection. It precedes TLS, so that the handshake runs on a thread of the lane. */
-    static byte getLaneCode(Transport.Lane lane) {
-        return switch (lane) {
+    /** Returns the first byte of a connection. It precedes TLS, so that the handshake runs on a thread of the traffic class. */
+    static byte getTrafficClassCode(Transport.TrafficClass trafficClass) {
+        return switch (trafficClass) {
             case INTERACTIVE -> (byte) 0xA1;
             case BULK -> (byte) 0xA2;
         };
@@ -61,7 +65,7 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         return threads.stream().mapToLong(thread -> thread.queuedBytes().get()).sum();
     }
 
-    /** Takes ownership of an accepted socket whose lane code has been read. */
+    /** Takes ownership of an accepted socket whose traffic class code has been read. */
     void adoptSocket(SocketChannel socket) throws IOException {
         NetworkThread thread = selectThread();
         var connection =
@@ -128,7 +132,7 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
             connection.attachChannel(channel, false);
             channel.connect(address).addListener(result -> {
                 if (result.isSuccess()) {
-                    channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {getLaneCode(lane)}));
+                    channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {getTrafficClassCode(trafficClass)}));
                     startSession(connection, channel, true);
                 } else {
                     connection.failConnection(String.valueOf(result.cause().getMessage()), result.cause());

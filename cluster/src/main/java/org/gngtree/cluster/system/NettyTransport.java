@@ -16,7 +16,7 @@ import org.gngtree.cluster.runtime.Transport;
 /**
  * The production transport: multiplexed {@link Frame}s over TCP, optionally with mutual TLS.
  *
- * <p>Each lane has its own connections and threads. A connection opens on first use, and again on the first call after
+ * <p>Each traffic class has its own connections and threads. A connection opens on first use, and again on the first call after
  * a failure. The transport never repeats a request. Calls to the node's own address use no socket.
  */
 public final class NettyTransport implements Transport, Closeable {
@@ -24,7 +24,7 @@ public final class NettyTransport implements Transport, Closeable {
 
     private final String ownAddress;
     private final RequestDispatcher dispatcher = new RequestDispatcher();
-    private final Map<Lane, ConnectionPool> pools = new EnumMap<>(Lane.class);
+    private final Map<TrafficClass, ConnectionPool> pools = new EnumMap<>(TrafficClass.class);
     private final ConnectionAcceptor acceptor;
 
     /** Binds the port. Connections wait in its backlog until {@link #startListening} is called. */
@@ -43,13 +43,14 @@ public final class NettyTransport implements Transport, Closeable {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name("resolver-", 0).factory());
         resolver.allowCoreThreadTimeOut(true);
-        for (Lane lane : Lane.values()) {
-            pools.put(lane, new ConnectionPool(lane, options, dispatcher, resolver));
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            pools.put(trafficClass, new ConnectionPool(trafficClass, options, dispatcher, resolver));
         }
     }
 
     @Override
-    public CompletableFuture<byte[]> sendRequest(String address, Lane lane, String method, byte[] request) {
+    public CompletableFuture<byte[]> sendRequest(
+            String address, TrafficClass trafficClass, String method, byte[] request) {
         RequestDispatcher.checkMessageSize(method, request);
         if (method.getBytes(StandardCharsets.UTF_8).length > Frame.MAX_NAME_BYTES) {
             throw new IllegalArgumentException(
@@ -58,12 +59,12 @@ public final class NettyTransport implements Transport, Closeable {
         if (address.equals(ownAddress)) {
             return dispatcher.dispatchRequest(method, request);
         }
-        return Objects.requireNonNull(pools.get(lane)).sendRequest(address, method, request);
+        return Objects.requireNonNull(pools.get(trafficClass)).sendRequest(address, method, request);
     }
 
     @Override
-    public long getQueuedBytes(Lane lane) {
-        return Objects.requireNonNull(pools.get(lane)).getQueuedBytes();
+    public long getQueuedBytes(TrafficClass trafficClass) {
+        return Objects.requireNonNull(pools.get(trafficClass)).getQueuedBytes();
     }
 
     @Override

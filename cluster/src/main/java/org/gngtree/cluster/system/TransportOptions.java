@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId connections from nodes with another id are refused
  * @param address the host:port at which other nodes reach this node; the transport listens on its port
  * @param tls null for unencrypted connections
- * @param livenessTimeout how long a peer may be silent while this node waits for it
- * @param receiveBudgetBytes the heap per lane for large frames that are partially received
+ * @param livenessTimeout how long a peer may be unresponsive while this node waits for it
+ * @param receiveBudgetBytes the heap per traffic class for large frames that are partially received
  */
 public record TransportOptions(
         UUID clusterId,

@@ -118,7 +118,7 @@ class CatalogTest {
     }
 
     @Test
-    void continuesTheVersionNumbersOfADeletedNamesake() {
+    void continuesTheVersionNumbersOfADeletedDataset() {
         long firstId = submitBuild("a", 1);
         publishVersion(firstId);
         applyCommand(new BuildCommands.FinishBuild(firstId, BuildState.COMMITTED, NO_OUTCOME));

@@ -20,7 +20,7 @@ class RepeatedCommandTest {
     }
 
     @Test
-    void delayedFileRemovalSparesANamesakeDataset() {
+    void delayedFileRemovalSparesARecreatedDataset() {
         fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1));
         fixture.applyCommand(new DatasetCommands.DeleteDataset(fixture.createKey(), "d"));
         fixture.importFiles(false, "file");

@@ -22,10 +22,10 @@ class FailureDetectorTest {
         advanceSeconds(10, 1000);
 
         advanceSeconds(7, 950);
-        assertThat(detector.getSilentNodes()).isEmpty();
+        assertThat(detector.getTimedOutNodes()).isEmpty();
         advanceSeconds(1, 950);
 
-        assertThat(detector.getSilentNodes()).containsExactlyInAnyOrderElementsOf(MEMBERS.subList(950, 1000));
+        assertThat(detector.getTimedOutNodes()).containsExactlyInAnyOrderElementsOf(MEMBERS.subList(950, 1000));
         assertThat(detector.findHeartbeat("worker-999")).isEmpty();
     }
 
@@ -36,22 +36,22 @@ class FailureDetectorTest {
             advanceSeconds(1, senderCount);
         }
         advanceSeconds(1, 990);
-        assertThat(detector.getSilentNodes()).isEmpty();
+        assertThat(detector.getTimedOutNodes()).isEmpty();
 
         advanceSeconds(6, 990);
 
-        assertThat(detector.getSilentNodes()).hasSize(10);
+        assertThat(detector.getTimedOutNodes()).hasSize(10);
     }
 
     @Test
-    void declaresNoNodeSilentAfterAPauseOfTheLeader() {
+    void timesOutNoNodeAfterAPauseOfTheLeader() {
         advanceSeconds(10, 1000);
         nanoTime += Duration.ofSeconds(8).toNanos();
 
         advanceSeconds(1, 0);
         advanceSeconds(1, 900);
 
-        assertThat(detector.getSilentNodes()).isEmpty();
+        assertThat(detector.getTimedOutNodes()).isEmpty();
     }
 
     @Test
@@ -59,10 +59,10 @@ class FailureDetectorTest {
         advanceSeconds(10, 1000);
 
         advanceSeconds(33, 500);
-        assertThat(detector.getSilentNodes()).hasSize(500);
+        assertThat(detector.getTimedOutNodes()).hasSize(500);
         advanceSeconds(8, 499);
 
-        assertThat(detector.getSilentNodes()).hasSize(501);
+        assertThat(detector.getTimedOutNodes()).hasSize(501);
     }
 
     @Test
@@ -74,7 +74,7 @@ class FailureDetectorTest {
         assertThat(detector.isRepairDue("worker-999", nanoTime)).isFalse();
         advanceSeconds(33, 999);
 
-        assertThat(detector.getSilentNodes()).containsExactly("worker-999");
+        assertThat(detector.getTimedOutNodes()).containsExactly("worker-999");
         assertThat(detector.isRepairDue("worker-999", nanoTime)).isTrue();
     }
 

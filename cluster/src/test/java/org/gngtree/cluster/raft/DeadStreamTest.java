@@ -19,7 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** The leader replaces a stream that no connection reset ends, and does not mistake a stopped follower for one. */
 @Execution(ExecutionMode.CONCURRENT)
 class DeadStreamTest {
-    /** Covers two resets of a silent connection. */
+    /** Covers two resets of an unresponsive connection. */
     private static final Duration MIN_TERM_DURATION = Duration.ofSeconds(9);
 
     @TempDir
@@ -66,7 +66,7 @@ class DeadStreamTest {
                 member.awaitReadBarrier();
                 GatedRpc.fromDivision(member.getDivision())
                         .getRunningAppenders()
-                        .forEach(RewindingLogAppender::resetConnectionIfSilent);
+                        .forEach(RewindingLogAppender::resetConnectionIfUnresponsive);
             }
             return follower.getDivision().getRaftLog().getLastCommittedIndex() >= index;
         });

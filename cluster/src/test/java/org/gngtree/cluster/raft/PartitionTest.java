@@ -73,9 +73,9 @@ class PartitionTest {
         }
     }
 
-    /** Polls keep succeeding, so only the leader's own timeout can detect the silent connection. */
+    /** Polls keep succeeding, so only the leader's own timeout can detect the unresponsive connection. */
     @Test
-    void silentRaftConnectionIsReplaced() {
+    void unresponsiveRaftConnectionIsReplaced() {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             int leader = group.startGroup(10);
             LoopbackGroup.sleepMillis(1500);

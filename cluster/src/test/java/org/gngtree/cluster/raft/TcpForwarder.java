@@ -49,7 +49,7 @@ final class TcpForwarder implements Closeable {
         }
     }
 
-    /** A connection that has lost bytes stays silent, like one whose retransmissions have backed off. */
+    /** A connection that has lost bytes stays unresponsive, like one whose retransmissions have backed off. */
     private void startCopying(Socket source, Socket target) throws IOException {
         sockets.add(source);
         target.setTcpNoDelay(true);

@@ -59,7 +59,8 @@ class RpcTest {
         private final CompletableFuture<Handler> handler = new CompletableFuture<>();
 
         @Override
-        public CompletableFuture<byte[]> sendRequest(String address, Lane lane, String method, byte[] request) {
+        public CompletableFuture<byte[]> sendRequest(
+                String address, TrafficClass trafficClass, String method, byte[] request) {
             return handler.thenCompose(target -> target.handleRequest(method, request));
         }
 

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
-import org.gngtree.cluster.runtime.Transport.Lane;
+import org.gngtree.cluster.runtime.Transport.TrafficClass;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,8 +65,10 @@ class NettyTransportTest {
         for (int size : sizes) {
             byte[] request = new byte[size];
             random.nextBytes(request);
-            Lane lane = random.nextBoolean() ? Lane.BULK : Lane.INTERACTIVE;
-            var reply = random.nextBoolean() ? client.call(server, lane, request) : server.call(client, lane, request);
+            TrafficClass trafficClass = random.nextBoolean() ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
+            var reply = random.nextBoolean()
+                    ? client.call(server, trafficClass, request)
+                    : server.call(client, trafficClass, request);
             matches.add(reply.thenApply(bytes -> Arrays.equals(bytes, request)));
         }
 
@@ -98,7 +100,7 @@ class NettyTransportTest {
                 LONG_TIMEOUT, (_, _) -> CompletableFuture.completedFuture(new byte[Transport.MAX_MESSAGE_BYTES]));
         DataOutputStream output = connectRawPeer(server);
         writeHeader(output, Frame.Type.REQUEST, "read", 0);
-        while (server.transport().getQueuedBytes(Lane.BULK) < Transport.MAX_MESSAGE_BYTES) {
+        while (server.transport().getQueuedBytes(TrafficClass.BULK) < Transport.MAX_MESSAGE_BYTES) {
             LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
         }
 
@@ -106,7 +108,7 @@ class NettyTransportTest {
             Tasks tasks = new Tasks(scheduler);
             Rpc rpc = new Rpc(server.address(), server.transport(), tasks, 1L << 30);
             CompletableFuture<Long> queuedBytes = tasks.forkTask(
-                    () -> rpc.produceBulkReply(() -> server.transport().getQueuedBytes(Lane.BULK)));
+                    () -> rpc.produceBulkReply(() -> server.transport().getQueuedBytes(TrafficClass.BULK)));
             assertThat(tasks.awaitDone(queuedBytes, Duration.ofMillis(300))).isFalse();
 
             output.close();
@@ -119,22 +121,22 @@ class NettyTransportTest {
     void callsOwnAddressWithoutCopying() throws IOException {
         Node node = startNode(LONG_TIMEOUT, ECHO);
 
-        assertThat(node.call(node, Lane.BULK, MESSAGE).join()).isSameAs(MESSAGE);
+        assertThat(node.call(node, TrafficClass.BULK, MESSAGE).join()).isSameAs(MESSAGE);
     }
 
     @Test
     void repliesOverTheConnectionThatThePeerOpened() throws IOException {
         Node server = startNode(LONG_TIMEOUT, ECHO);
-        ServerSocket silentPort = openServerSocket();
+        ServerSocket unresponsivePort = openServerSocket();
         // The client announces the address of a socket that never answers, so a new connection cannot reach it.
-        String announcedAddress = HOST + ":" + silentPort.getLocalPort();
+        String announcedAddress = HOST + ":" + unresponsivePort.getLocalPort();
         Socket socket = new Socket(HOST, server.getPort());
         resources.add(socket);
         DataOutputStream output = writeHello(socket, announcedAddress);
         writeHeader(output, Frame.Type.REQUEST, "", 0);
         assertThat(socket.getInputStream().readNBytes(Frame.HEADER_BYTES)[0]).isEqualTo((byte) Frame.Type.REPLY.code);
 
-        server.transport().sendRequest(announcedAddress, Lane.BULK, "reverse", MESSAGE);
+        server.transport().sendRequest(announcedAddress, TrafficClass.BULK, "reverse", MESSAGE);
 
         assertThat(socket.getInputStream().read()).isEqualTo(Frame.Type.REQUEST.code);
     }
@@ -147,24 +149,25 @@ class NettyTransportTest {
             received.complete(null);
             return new CompletableFuture<>();
         });
-        CompletableFuture<byte[]> pendingReply = client.call(server, Lane.INTERACTIVE, MESSAGE);
+        CompletableFuture<byte[]> pendingReply = client.call(server, TrafficClass.INTERACTIVE, MESSAGE);
         received.join();
 
         server.transport().close();
 
         assertFails(pendingReply, server.address());
-        assertFails(client.call(server, Lane.INTERACTIVE, MESSAGE), "refused");
+        assertFails(client.call(server, TrafficClass.INTERACTIVE, MESSAGE), "refused");
         startNode(CLUSTER_ID, server.address(), LONG_TIMEOUT, ECHO);
-        assertThat(client.call(server, Lane.INTERACTIVE, MESSAGE).join()).isEqualTo(MESSAGE);
+        assertThat(client.call(server, TrafficClass.INTERACTIVE, MESSAGE).join())
+                .isEqualTo(MESSAGE);
     }
 
     @Test
-    void failsCallsToSilentPeer() throws IOException {
+    void failsCallsToUnresponsivePeer() throws IOException {
         Node client = startNode(SHORT_TIMEOUT, ECHO);
         String address = HOST + ":" + openServerSocket().getLocalPort();
 
-        var smallCall = client.transport().sendRequest(address, Lane.INTERACTIVE, "echo", MESSAGE);
-        var blockedCall = client.transport().sendRequest(address, Lane.BULK, "echo", new byte[32 << 20]);
+        var smallCall = client.transport().sendRequest(address, TrafficClass.INTERACTIVE, "echo", MESSAGE);
+        var blockedCall = client.transport().sendRequest(address, TrafficClass.BULK, "echo", new byte[32 << 20]);
 
         assertFails(smallCall, "no byte received for 1000 ms");
         assertFails(blockedCall, "no byte received for 1000 ms");
@@ -175,7 +178,7 @@ class NettyTransportTest {
         Node client = startNode(SHORT_TIMEOUT, ECHO);
         Node server = startNode(SHORT_TIMEOUT, (_, request) -> replyAfter(SHORT_TIMEOUT.multipliedBy(3), request));
 
-        assertThat(client.call(server, Lane.BULK, MESSAGE).join()).isEqualTo(MESSAGE);
+        assertThat(client.call(server, TrafficClass.BULK, MESSAGE).join()).isEqualTo(MESSAGE);
     }
 
     /** The handler of the client blocks the event loop of the connection, which is what a paused process observes. */
@@ -191,16 +194,16 @@ class NettyTransportTest {
             received.complete(null);
             return serverReply;
         });
-        CompletableFuture<byte[]> pendingReply = client.call(server, Lane.BULK, MESSAGE);
+        CompletableFuture<byte[]> pendingReply = client.call(server, TrafficClass.BULK, MESSAGE);
         received.join();
 
-        serverReply.complete(server.call(client, Lane.BULK, MESSAGE).join());
+        serverReply.complete(server.call(client, TrafficClass.BULK, MESSAGE).join());
 
         assertThat(pendingReply.join()).isEqualTo(MESSAGE);
     }
 
     @Test
-    void servesInteractiveLaneWhileBulkLaneIsBlocked() throws IOException {
+    void servesInteractiveTrafficWhileBulkTrafficIsBlocked() throws IOException {
         CompletableFuture<Void> blocked = new CompletableFuture<>();
         CompletableFuture<Void> released = new CompletableFuture<>();
         Node client = startNode(LONG_TIMEOUT, ECHO);
@@ -211,10 +214,11 @@ class NettyTransportTest {
             }
             return CompletableFuture.completedFuture(request);
         });
-        client.call(server, Lane.BULK, new byte[0]);
+        client.call(server, TrafficClass.BULK, new byte[0]);
         blocked.join();
 
-        assertThat(client.call(server, Lane.INTERACTIVE, MESSAGE).join()).isEqualTo(MESSAGE);
+        assertThat(client.call(server, TrafficClass.INTERACTIVE, MESSAGE).join())
+                .isEqualTo(MESSAGE);
         released.complete(null);
     }
 
@@ -227,7 +231,8 @@ class NettyTransportTest {
             writeHeader(connectRawPeer(server), Frame.Type.REQUEST, "echo", BUDGET_BYTES);
         }
 
-        assertThat(client.call(server, Lane.BULK, new byte[8 << 20]).join()).hasSize(8 << 20);
+        assertThat(client.call(server, TrafficClass.BULK, new byte[8 << 20]).join())
+                .hasSize(8 << 20);
     }
 
     @Test
@@ -239,9 +244,11 @@ class NettyTransportTest {
                 new NettyTransport(new TransportOptions(CLUSTER_ID, address, HOST, null, LONG_TIMEOUT, BUDGET_BYTES));
         resources.add(server);
         // The server does not read yet, so the first request fills the socket buffers.
-        client.transport().sendRequest(address, Lane.BULK, "first", new byte[Transport.MAX_MESSAGE_BYTES]);
-        client.transport().sendRequest(address, Lane.BULK, "abandoned", MESSAGE).cancel(false);
-        var lastReply = client.transport().sendRequest(address, Lane.BULK, "last", MESSAGE);
+        client.transport().sendRequest(address, TrafficClass.BULK, "first", new byte[Transport.MAX_MESSAGE_BYTES]);
+        client.transport()
+                .sendRequest(address, TrafficClass.BULK, "abandoned", MESSAGE)
+                .cancel(false);
+        var lastReply = client.transport().sendRequest(address, TrafficClass.BULK, "last", MESSAGE);
 
         server.startListening((method, _) -> {
             methods.add(method);
@@ -261,7 +268,7 @@ class NettyTransportTest {
             return CompletableFuture.completedFuture(request);
         });
 
-        assertFails(foreignClient.call(server, Lane.INTERACTIVE, MESSAGE), "cluster " + CLUSTER_ID);
+        assertFails(foreignClient.call(server, TrafficClass.INTERACTIVE, MESSAGE), "cluster " + CLUSTER_ID);
         assertThat(requestCount).hasValue(0);
     }
 
@@ -285,9 +292,9 @@ class NettyTransportTest {
             default -> CompletableFuture.completedFuture(request);
         });
 
-        assertFails(client.call(server, Lane.BULK, new byte[0]), "planted defect");
-        assertFails(client.call(server, Lane.BULK, new byte[1]), "the limit is");
-        assertThat(client.call(server, Lane.BULK, MESSAGE).join()).isEqualTo(MESSAGE);
+        assertFails(client.call(server, TrafficClass.BULK, new byte[0]), "planted defect");
+        assertFails(client.call(server, TrafficClass.BULK, new byte[1]), "the limit is");
+        assertThat(client.call(server, TrafficClass.BULK, MESSAGE).join()).isEqualTo(MESSAGE);
     }
 
     private static void assertFails(CompletableFuture<byte[]> reply, String expectedMessage) {
@@ -307,7 +314,7 @@ class NettyTransportTest {
     private static DataOutputStream writeHello(Socket socket, String returnAddress) throws IOException {
         socket.setTcpNoDelay(true);
         var output = new DataOutputStream(socket.getOutputStream());
-        output.write(ConnectionPool.getLaneCode(Lane.BULK));
+        output.write(ConnectionPool.getTrafficClassCode(TrafficClass.BULK));
         writeHeader(output, Frame.Type.HELLO, "protocol 1, cluster " + CLUSTER_ID, returnAddress.length());
         output.writeBytes(returnAddress);
         return output;
@@ -357,8 +364,8 @@ class NettyTransportTest {
             return NettyTransport.parseAddress(address).getPort();
         }
 
-        CompletableFuture<byte[]> call(Node target, Lane lane, byte[] request) {
-            return transport.sendRequest(target.address, lane, "echo", request);
+        CompletableFuture<byte[]> call(Node target, TrafficClass trafficClass, byte[] request) {
+            return transport.sendRequest(target.address, trafficClass, "echo", request);
         }
     }
 }

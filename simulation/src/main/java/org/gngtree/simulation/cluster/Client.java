@@ -49,7 +49,7 @@ public final class Client {
         return cluster.getRandom().drawElement(cluster.getNodes());
     }
 
-    /** Makes one attempt on {@code node}. A dead or silent node causes a retryable error. */
+    /** Makes one attempt on {@code node}. A dead or unresponsive node causes a retryable error. */
     public <T> T callNode(SimulatedNode node, Function<ClusterApi, T> call) {
         return callNode(node, LONG_TIMEOUT, call);
     }

@@ -268,7 +268,8 @@ public final class Faults {
     }
 
     private void removeWorker(String name) {
-        // The leader refuses until the worker has been silent for a while, and a delayed registration may undo it.
+        // The leader refuses until the worker has been unresponsive for a while, and a delayed registration may undo
+        // it.
         do {
             try {
                 client.runWithRetries("remove " + name, api -> api.removeNode(name, null));

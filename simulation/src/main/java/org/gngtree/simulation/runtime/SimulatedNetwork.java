@@ -37,7 +37,8 @@ public final class SimulatedNetwork {
     public Transport createTransport(SimulatedProcess process) {
         return new Transport() {
             @Override
-            public CompletableFuture<byte[]> sendRequest(String address, Lane lane, String method, byte[] request) {
+            public CompletableFuture<byte[]> sendRequest(
+                    String address, TrafficClass trafficClass, String method, byte[] request) {
                 Machine server = Objects.requireNonNull(machines.get(address), () -> "unknown address " + address);
                 return new SimulatedCall(loop, SimulatedNetwork.this, process, server, method).startCall(request);
             }

@@ -92,7 +92,7 @@ class SimulatedRuntimeTest {
         network.addPartition((source, _) -> source.equals("server"));
 
         CompletableFuture<byte[]> reply = network.createTransport(client.getProcess())
-                .sendRequest("server", Transport.Lane.INTERACTIVE, "echo", new byte[1]);
+                .sendRequest("server", Transport.TrafficClass.INTERACTIVE, "echo", new byte[1]);
         advanceClock(loop, 60);
 
         assertThat(handledMethods).containsExactly("echo");

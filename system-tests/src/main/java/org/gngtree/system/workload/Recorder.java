@@ -34,7 +34,7 @@ public final class Recorder implements AutoCloseable {
     private final int dimension;
     private final boolean avoidsSilentEndpoints;
     private final Consumer<Operation> listener;
-    private final Set<String> silentEndpoints = ConcurrentHashMap.newKeySet();
+    private final Set<String> unresponsiveEndpoints = ConcurrentHashMap.newKeySet();
     private final long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final long startNanos = System.nanoTime();
     private final AtomicLong callCount = new AtomicLong();
@@ -53,12 +53,12 @@ public final class Recorder implements AutoCloseable {
     }
 
     /**
-     * Returns {@code candidates}. If this recorder avoids silent endpoints, it omits those whose last exchange had no
+     * Returns {@code candidates}. If this recorder avoids unresponsive endpoints, it omits those whose last exchange had no
      * reply, so that waiting for machines that are gone for good does not lower the load. The result is never empty.
      */
     List<String> selectEndpoints(List<String> candidates) {
         List<String> selected = candidates.stream()
-                .filter(endpoint -> !silentEndpoints.contains(endpoint))
+                .filter(endpoint -> !unresponsiveEndpoints.contains(endpoint))
                 .toList();
         return selected.isEmpty() ? candidates : selected;
     }
@@ -97,9 +97,9 @@ public final class Recorder implements AutoCloseable {
         Operation operation = new Operation(
                 client, callId, endpoint, invokedMicros, getMicros(), request, status, reply, transportError);
         if (status != Operation.NO_REPLY) {
-            silentEndpoints.remove(endpoint);
+            unresponsiveEndpoints.remove(endpoint);
         } else if (avoidsSilentEndpoints) {
-            silentEndpoints.add(endpoint);
+            unresponsiveEndpoints.add(endpoint);
         }
         listener.accept(operation);
         return operation;

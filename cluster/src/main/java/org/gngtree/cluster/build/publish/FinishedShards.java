@@ -55,16 +55,16 @@ public final class FinishedShards {
         return results.values().stream().map(ShardResult::blob).toList();
     }
 
-    /** Starts to replace the replicas on silent workers, so that this overlaps with the remaining shards. */
-    public void replaceSilentReplicas() {
+    /** Starts to replace the replicas on unresponsive workers, so that this overlaps with the remaining shards. */
+    public void replaceTimedOutReplicas() {
         CatalogClient catalogClient = node.catalogClient();
         for (ShardResult result : results.values()) {
             List<String> replicas = result.blob().replicas();
-            if (replicas.stream().anyMatch(catalogClient::isSilent)) {
+            if (replicas.stream().anyMatch(catalogClient::hasHeartbeatTimedOut)) {
                 startRestoration(
                         result.blob()
                                 .withReplicas(replicas.stream()
-                                        .filter(worker -> !catalogClient.isSilent(worker))
+                                        .filter(worker -> !catalogClient.hasHeartbeatTimedOut(worker))
                                         .toList()),
                         Set.of());
             }

@@ -29,10 +29,10 @@ import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchResult;
 
 /**
- * Sends the probes of one request to the workers, with one call per worker or relay, failover and hedging. Each method
- * that runs probes passes parts that cover each shard of each probe once to its sink. Used by one thread at a time.
+ * Sends the shard queries of one request to the workers, with one call per worker or relay, failover and hedging. Each method
+ * that runs shard queries passes parts that cover each shard of each shard query once to its sink. Used by one thread at a time.
  */
-final class ProbeDispatcher {
+final class ShardQueryDispatcher {
     /** So many requests with the largest messages can have all their calls in flight at the same time. */
     private static final int MIN_CONCURRENT_REQUEST_COUNT = 4;
 
@@ -48,7 +48,7 @@ final class ProbeDispatcher {
     private int callCount;
     private long maxWorkerNanos;
 
-    ProbeDispatcher(
+    ShardQueryDispatcher(
             NodeContext node,
             SearchRoutes routes,
             Catalog catalog,
@@ -63,12 +63,16 @@ final class ProbeDispatcher {
         this.memory = memory;
     }
 
-    /** Runs {@code probes} at the interactive priority. A worker or a relay cancels a part that is large. */
-    void runProbes(String stepName, List<Probe> probes, QueryPlan plan, Consumer<Part> sink) {
-        List<Target> targets = listTargets(probes);
+    /** Runs {@code shardQueries} at the interactive priority. A worker or a relay cancels a part that is large. */
+    void runQueries(String stepName, List<ShardQuery> shardQueries, QueryPlan plan, Consumer<Part> sink) {
+        List<Target> targets = listTargets(shardQueries);
         if (!routes.usesRelays(catalog, plan)) {
             Scatter<Target, Reply> scatter = createInteractiveScatter(
-                    SearchService.SEARCH, routes.getWorkerLatencies(), probes, this::orderReplicas, items -> items);
+                    SearchService.SEARCH,
+                    routes.getWorkerLatencies(),
+                    shardQueries,
+                    this::orderReplicas,
+                    items -> items);
             runStep(stepName, scatter, targets, sink);
             return;
         }
@@ -85,7 +89,7 @@ final class ProbeDispatcher {
         Scatter<Integer, Reply> scatter = createInteractiveScatter(
                 SearchRelay.RELAY,
                 routes.getRelayLatencies(),
-                probes,
+                shardQueries,
                 groupIndex -> routes.orderRelays(groups.getRelays(groupIndex)),
                 groupIndexes -> {
                     List<Target> relayTargets = new ArrayList<>();
@@ -96,15 +100,16 @@ final class ProbeDispatcher {
         runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), sink);
     }
 
-    /** Runs {@code probes} with one of the low-priority methods of {@link SearchService}. */
-    void runLargeProbes(RpcMethod<SearchRequest, SearchReply> method, List<Probe> probes, Consumer<Part> sink) {
+    /** Runs {@code shardQueries} with one of the low-priority methods of {@link SearchService}. */
+    void runLargeQueries(
+            RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries, Consumer<Part> sink) {
         Scatter<Target, Reply> scatter = new Scatter<>(
                 (worker, targets) -> startCall(
-                        worker, targets, probes, request -> node.peers().startCall(worker, method, request)),
+                        worker, targets, shardQueries, request -> node.peers().startCall(worker, method, request)),
                 node.scheduler(),
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
-        runStep("large", scatter, listTargets(probes), sink);
+        runStep("large", scatter, listTargets(shardQueries), sink);
     }
 
     /** Returns the worker that {@code shard} would be searched on. */
@@ -132,26 +137,27 @@ final class ProbeDispatcher {
     private <I> Scatter<I, Reply> createInteractiveScatter(
             RpcMethod<SearchRequest, SearchReply> method,
             WorkerLatencies latencies,
-            List<Probe> probes,
+            List<ShardQuery> shardQueries,
             Function<I, List<String>> nodeFunction,
             Function<List<I>, List<Target>> targetFunction) {
         Scatter.CallStarter<I, Reply> callStarter = (name, items) -> startCall(
                 name,
                 targetFunction.apply(items),
-                probes,
+                shardQueries,
                 request -> latencies.timeCall(
-                        name, request.probes().size(), () -> node.peers().startCall(name, method, request)));
-        return new Scatter<>(callStarter, node.scheduler(), latencies.createHedgePolicy(probes.size()), nodeFunction)
+                        name, request.shardQueries().size(), () -> node.peers().startCall(name, method, request)));
+        return new Scatter<>(
+                        callStarter, node.scheduler(), latencies.createHedgePolicy(shardQueries.size()), nodeFunction)
                 .limitHedging(latencies::tryAcquireHedge)
                 .delayRepeatedHedging()
-                .limitConcurrency(computeCallLimit(probes));
+                .limitConcurrency(computeCallLimit(shardQueries));
     }
 
     /** Keeps the messages of a large batch independent of the number of workers. */
-    private int computeCallLimit(List<Probe> probes) {
-        long callBytes = Probe.estimateBytes(probes);
-        for (Probe probe : probes) {
-            callBytes += probe.query() instanceof Query.Knn knn ? knn.k() * HitAccumulator.BYTES_PER_HIT : 0;
+    private int computeCallLimit(List<ShardQuery> shardQueries) {
+        long callBytes = ShardQuery.estimateBytes(shardQueries);
+        for (ShardQuery shardQuery : shardQueries) {
+            callBytes += shardQuery.query() instanceof Query.Knn knn ? knn.k() * HitAccumulator.BYTES_PER_HIT : 0;
         }
         long maxBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_CONCURRENT_REQUEST_COUNT;
         return Math.clamp(maxBytes / callBytes, MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
@@ -180,12 +186,12 @@ final class ProbeDispatcher {
                 name, (deadline.getElapsedNanos() - startNanos) / 1e9, callCount, maxWorkerNanos / 1e9));
     }
 
-    private static List<Target> listTargets(List<Probe> probes) {
+    private static List<Target> listTargets(List<ShardQuery> shardQueries) {
         Map<Integer, BitSet> shardsByReplica = new TreeMap<>();
-        for (Probe probe : probes) {
+        for (ShardQuery shardQuery : shardQueries) {
             shardsByReplica
-                    .computeIfAbsent(probe.replicaIndex(), _ -> new BitSet())
-                    .or(probe.shards());
+                    .computeIfAbsent(shardQuery.replicaIndex(), _ -> new BitSet())
+                    .or(shardQuery.shards());
         }
         List<Target> targets = new ArrayList<>();
         shardsByReplica.forEach((replicaIndex, shards) -> {
@@ -207,40 +213,40 @@ final class ProbeDispatcher {
         return replicas.isEmpty() ? "" : replicas.getFirst();
     }
 
-    /** Sends the parts of {@code probes} that concern {@code targets}, and counts the hits of the reply when it arrives. */
+    /** Sends the parts of {@code shardQueries} that concern {@code targets}, and counts the hits of the reply when it arrives. */
     private CompletableFuture<Reply> startCall(
             String name,
             List<Target> targets,
-            List<Probe> probes,
+            List<ShardQuery> shardQueries,
             Function<SearchRequest, CompletableFuture<SearchReply>> sender) {
-        List<Integer> probeIndexes = new ArrayList<>();
-        List<Probe> sentProbes = new ArrayList<>();
-        for (int index = 0; index < probes.size(); index++) {
-            Probe probe = probes.get(index);
+        List<Integer> queryIndexes = new ArrayList<>();
+        List<ShardQuery> sentQueries = new ArrayList<>();
+        for (int index = 0; index < shardQueries.size(); index++) {
+            ShardQuery shardQuery = shardQueries.get(index);
             BitSet shards = new BitSet();
             for (Target target : targets) {
-                if (target.replicaIndex == probe.replicaIndex()
-                        && probe.shards().get(target.shard)) {
+                if (target.replicaIndex == shardQuery.replicaIndex()
+                        && shardQuery.shards().get(target.shard)) {
                     shards.set(target.shard);
                 }
             }
             if (!shards.isEmpty()) {
-                probeIndexes.add(index);
-                sentProbes.add(probe.withShards(shards));
+                queryIndexes.add(index);
+                sentQueries.add(shardQuery.withShards(shards));
             }
         }
         callCount++;
-        long requestBytes = Probe.estimateBytes(sentProbes);
+        long requestBytes = ShardQuery.estimateBytes(sentQueries);
         memory.addBytes(requestBytes);
-        return sender.apply(new SearchRequest(build, deadline.getRemainingNanos(), sentProbes))
+        return sender.apply(new SearchRequest(build, deadline.getRemainingNanos(), sentQueries))
                 .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));
                     List<Part> parts = new ArrayList<>();
-                    for (int index = 0; index < sentProbes.size(); index++) {
+                    for (int index = 0; index < sentQueries.size(); index++) {
                         parts.add(new Part(
-                                probeIndexes.get(index),
-                                sentProbes.get(index),
+                                queryIndexes.get(index),
+                                sentQueries.get(index),
                                 name,
                                 reply.results().get(index)));
                     }
@@ -248,10 +254,10 @@ final class ProbeDispatcher {
                 });
     }
 
-    /** The result of the probe at {@code probeIndex} from one worker or relay, for the shards that {@code probe} names. */
-    record Part(int probeIndex, Probe probe, String worker, SearchResult result) {}
+    /** The result of the shard query at {@code queryIndex} from one worker or relay, for the shards that {@code shardQuery} names. */
+    record Part(int queryIndex, ShardQuery shardQuery, String worker, SearchResult result) {}
 
-    /** A shard, for the probes with {@code replicaIndex}. */
+    /** A shard, for the shard queries with {@code replicaIndex}. */
     private record Target(int shard, int replicaIndex) {}
 
     private record Reply(List<Part> parts, long workerNanos) {}

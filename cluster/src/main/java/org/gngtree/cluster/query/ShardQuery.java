@@ -1,0 +1,40 @@
+package org.gngtree.cluster.query;
+
+import java.util.BitSet;
+import java.util.List;
+import org.gngtree.core.search.Query;
+
+/**
+ * A query on some shards of one version.
+ *
+ * @param bound for a kNN query, rows with a greater squared distance are omitted
+ * @param shards the shard indexes, which must not be modified
+ * @param replicaIndex which replica of each shard is preferred, modulo the number of replicas
+ */
+record ShardQuery(Query query, double bound, BitSet shards, int replicaIndex) {
+
+    private static final int OVERHEAD_BYTES = 256;
+
+    ShardQuery(Query query, double bound, BitSet shards) {
+        this(query, bound, shards, 0);
+    }
+
+    /** Returns an upper bound of the memory of {@code shardQueries} in a message, or after they are decoded. */
+    static long estimateBytes(List<ShardQuery> shardQueries) {
+        return shardQueries.isEmpty()
+                ? 0
+                : shardQueries.size()
+                        * (OVERHEAD_BYTES
+                                + 2L
+                                        * Float.BYTES
+                                        * shardQueries.getFirst().query.getDimension());
+    }
+
+    ShardQuery withShards(BitSet newShards) {
+        return new ShardQuery(query, bound, newShards, replicaIndex);
+    }
+
+    ShardQuery withReplicaIndex(int newReplicaIndex) {
+        return new ShardQuery(query, bound, shards, newReplicaIndex);
+    }
+}
