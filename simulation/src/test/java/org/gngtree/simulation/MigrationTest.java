@@ -21,11 +21,13 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.ReplaceShard;
+import org.gngtree.simulation.check.FileMonitor;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
+import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.gngtree.simulation.workload.DatasetClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,9 +68,10 @@ class MigrationTest {
                             "blob.fetch reply",
                             "proposal",
                             "commit",
-                            "RENAME 3",
-                            "SYNC_DIRECTORY 4",
-                            "RENAME 8");
+                            "RENAME INDEX",
+                            "SYNC_DIRECTORY INDEX",
+                            "RENAME ROWS",
+                            "SYNC_DIRECTORY ROWS");
             checkConverted();
         });
     }
@@ -107,6 +110,35 @@ class MigrationTest {
                                 .invertByte(100));
             }
             checkConverted();
+        });
+    }
+
+    @Test
+    void versionWithLostInputKeepsThreeCopiesOfItsRows() {
+        scripted.runScenario(() -> {
+            buildVersion();
+            stopAndDowngrade();
+            String chunkName = scripted.findFirstChunk().name();
+            cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(chunkName));
+            List<Blob> shards = listShards();
+
+            startNodes();
+            scripted.convergence.waitUntilResolved(
+                    "conversion",
+                    () -> listShards().isEmpty() ? null : listShards().toString());
+
+            for (Blob shard : shards) {
+                String rowsName = BlobNames.getSiblingName(shard.name(), BlobKind.ROWS);
+                assertThat(scripted.listHolders(shard))
+                        .hasSize(3)
+                        .allMatch(node -> node.getMachine().getDisk().hasIntactFile(rowsName));
+            }
+            // The other nodes learn of the last conversion with their next heartbeat.
+            scripted.client.sleep(Duration.ofSeconds(2));
+            scripted.listHolders(shards.getFirst())
+                    .subList(0, 2)
+                    .forEach(node -> node.getMachine().killProcess());
+            assertThat(sendFullQuery()).isEmpty();
         });
     }
 
@@ -256,6 +288,8 @@ class MigrationTest {
         /** The disk operations of each worker since its last request, which number its steps. */
         private final Map<SimulatedNode, Integer> operationCounts = new HashMap<>();
 
+        private final Map<SimulatedProcess, BlobKind> renamedKinds = new HashMap<>();
+
         StepCrasher(boolean stopsAllNodes) {
             this.stopsAllNodes = stopsAllNodes;
         }
@@ -276,6 +310,16 @@ class MigrationTest {
             Integer number = operationCounts.computeIfPresent(node, (_, count) -> count + 1);
             if (number != null && number <= 2 * SimulatedDisk.Operation.values().length) {
                 countStep(node, operation + " " + number);
+            }
+            // Other disk operations shift the numbers, so the commit of each file is also a step of its own.
+            if (operation == SimulatedDisk.Operation.RENAME && BlobNames.isBlobName(fileName)) {
+                renamedKinds.put(node.getMachine().getProcess(), BlobKind.fromName(fileName));
+                countStep(node, operation + " " + BlobKind.fromName(fileName));
+            } else if (operation == SimulatedDisk.Operation.SYNC_DIRECTORY
+                    && renamedKinds.containsKey(node.getMachine().getProcess())) {
+                countStep(
+                        node,
+                        operation + " " + renamedKinds.remove(node.getMachine().getProcess()));
             }
         }
 

@@ -3,10 +3,13 @@ package org.gngtree.cluster.migration;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.RowFilePlan;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -50,9 +53,9 @@ public final class ShardConverter {
         node.rpc().registerHandler(CONVERT, this::convertShard);
     }
 
-    /** Has {@code worker} convert a shard of the catalog at {@code revision}, and returns the index file that replaces it. */
-    static Blob requestConversion(NodeContext node, String worker, String shardName, long revision) {
-        return node.peers().callNode(worker, CONVERT, new Request(shardName, revision));
+    /** Has {@code worker} convert a shard, and returns the index file that replaces it. */
+    static Blob requestConversion(NodeContext node, String worker, Request request) {
+        return node.peers().callNode(worker, CONVERT, request);
     }
 
     /**
@@ -64,6 +67,10 @@ public final class ShardConverter {
         Blob shard = catalog.requireBlob(request.shardName());
         Blob index = TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> writeFiles(catalog, shard.name()))
                 .withReplicas(List.of(node.getName()));
+        String rowsName = BlobNames.getSiblingName(shard.name(), BlobKind.ROWS);
+        if (request.requiresRowFile() && !store.isIntact(rowsName)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " cannot store " + rowsName);
+        }
         List<String> replicas = Stream.concat(Stream.of(node.getName()), shard.replicas().stream())
                 .distinct()
                 .toList();
@@ -99,5 +106,6 @@ public final class ShardConverter {
         }
     }
 
-    private record Request(String shardName, long revision) {}
+    /** Names a shard of the catalog at {@code revision}. With {@code requiresRowFile}, a failure to store the rows fails the call. */
+    record Request(String shardName, long revision, boolean requiresRowFile) {}
 }

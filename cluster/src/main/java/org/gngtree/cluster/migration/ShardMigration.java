@@ -3,14 +3,17 @@ package org.gngtree.cluster.migration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -18,6 +21,7 @@ import org.gngtree.cluster.catalog.ReplaceShard;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.ReplicaHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,14 +45,34 @@ public final class ShardMigration {
 
     /** Makes each idle worker go through its shards. It skips those that another replica has taken. */
     public void startConversions() {
-        listShardsByWorker(leadership.getCatalog()).forEach((worker, shardNames) -> {
+        ReplicaHealth health = new ReplicaHealth(leadership);
+        Map<Long, InputState> inputStates = new HashMap<>();
+        Function<String, InputState> findInputState = shardName ->
+                inputStates.computeIfAbsent(BlobNames.getOwnerId(shardName), buildId -> checkInput(health, buildId));
+        listShardsByWorker(health.getCatalog()).forEach((worker, shardNames) -> {
+            List<Conversion> conversions = shardNames.stream()
+                    .filter(name -> findInputState.apply(name) != InputState.UNKNOWN)
+                    .map(name -> new Conversion(name, findInputState.apply(name) == InputState.LOST))
+                    .toList();
             if (busyWorkers.add(worker)) {
                 node.scheduler().startThread(() -> {
-                    Tasks.tryAction("Converting shards", () -> convertShards(worker, shardNames));
+                    Tasks.tryAction("Converting shards", () -> convertShards(worker, conversions));
                     busyWorkers.remove(worker);
                 });
             }
         });
+    }
+
+    private static InputState checkInput(ReplicaHealth health, long buildId) {
+        Catalog catalog = health.getCatalog();
+        List<Blob> unconfirmed = catalog.getInput(buildId).stream()
+                .map(chunk -> catalog.requireBlob(chunk.blobName()))
+                .filter(blob -> health.listConfirmedReplicas(blob).isEmpty())
+                .toList();
+        if (unconfirmed.isEmpty()) {
+            return InputState.PRESENT;
+        }
+        return unconfirmed.stream().anyMatch(health::isLost) ? InputState.LOST : InputState.UNKNOWN;
     }
 
     private static Map<String, List<String>> listShardsByWorker(Catalog catalog) {
@@ -67,10 +91,13 @@ public final class ShardMigration {
         return namesByWorker;
     }
 
-    private void convertShards(String worker, List<String> shardNames) {
+    private void convertShards(String worker, List<Conversion> conversions) {
         int slotCount = leadership.getCatalog().requireMember(worker).taskSlotCount();
         List<String> failures =
-                node.tasks().mapParallel(shardNames, slotCount, name -> tryConvertShard(worker, name)).stream()
+                node
+                        .tasks()
+                        .mapParallel(conversions, slotCount, conversion -> tryConvertShard(worker, conversion))
+                        .stream()
                         .flatMap(Optional::stream)
                         .toList();
         if (!failures.isEmpty()) {
@@ -85,15 +112,21 @@ public final class ShardMigration {
     }
 
     /** Returns the reason if the conversion was started and failed. */
-    private Optional<String> tryConvertShard(String worker, String shardName) {
+    private Optional<String> tryConvertShard(String worker, Conversion conversion) {
+        String shardName = conversion.shardName;
         if (!leadership.isCurrent() || leadership.hasHeartbeatTimedOut(worker) || !runningShardNames.add(shardName)) {
             return Optional.empty();
         }
         try {
             Catalog catalog = leadership.getCatalog();
             if (catalog.blobs().containsKey(shardName) && reportsFile(worker, shardName)) {
-                leadership.commitCommand(new ReplaceShard(
-                        ShardConverter.requestConversion(node, worker, shardName, catalog.revision())));
+                var request = new ShardConverter.Request(shardName, catalog.revision(), conversion.hasLostInput);
+                for (String replica : catalog.requireBlob(shardName).replicas()) {
+                    if (conversion.hasLostInput && !replica.equals(worker)) {
+                        ShardConverter.requestConversion(node, replica, request);
+                    }
+                }
+                leadership.commitCommand(new ReplaceShard(ShardConverter.requestConversion(node, worker, request)));
             }
             return Optional.empty();
         } catch (ApiException error) {
@@ -109,4 +142,14 @@ public final class ShardMigration {
                 .filter(heartbeat -> !heartbeat.missingBlobs().contains(name))
                 .isPresent();
     }
+
+    /** A conversion deletes three copies of the rows, so it waits until it is known whether the input still has them. */
+    private enum InputState {
+        PRESENT,
+        LOST,
+        UNKNOWN
+    }
+
+    /** With {@code hasLostInput} the shard files are the only copies of some rows, so every replica gets a row file. */
+    private record Conversion(String shardName, boolean hasLostInput) {}
 }
