@@ -4,6 +4,7 @@ import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 
 /**
@@ -17,6 +18,8 @@ final class BasisTrainer {
     private static final double MIN_CORRELATION = 0.02;
     /** The sample is scaled to norms near 1, so a smaller covariance is negligible. */
     private static final double MIN_COVARIANCE = 0x1p-30;
+    /** A rotation must reduce the variance after the first stage to this share. */
+    private static final double MAX_TRAILING_VARIANCE_RATIO = 0.75;
 
     private BasisTrainer() {}
 
@@ -31,7 +34,7 @@ final class BasisTrainer {
         float[] weights = new float[dimension * GROUP_AXIS_COUNT];
         for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
             int axisCount = Math.min(GROUP_AXIS_COUNT, dimension - firstAxis);
-            double[][] directions = findEigenvectors(computeCovariance(sample, firstAxis, axisCount));
+            double[][] directions = selectDirections(computeCovariance(sample, firstAxis, axisCount));
             for (int output = 0; output < axisCount; output++) {
                 for (int axis = 0; axis < axisCount; axis++) {
                     weights[(firstAxis + axis) * GROUP_AXIS_COUNT + output] = (float) directions[output][axis];
@@ -59,15 +62,18 @@ final class BasisTrainer {
         }
     }
 
-    /** Diagonalizes the symmetric {@code matrix} in place, and returns its eigenvectors by descending eigenvalue. */
-    private static double[][] findEigenvectors(double[][] matrix) {
+    /**
+     * Diagonalizes the covariance {@code matrix} in place, and returns its eigenvectors by descending variance. It returns the input
+     * axes instead if they concentrate the variance nearly as well, because box queries are far faster without a rotation.
+     */
+    private static double[][] selectDirections(double[][] matrix) {
         int size = matrix.length;
         double[][] vectors = new double[size][size];
-        Integer[] order = new Integer[size];
         for (int axis = 0; axis < size; axis++) {
             vectors[axis][axis] = 1;
-            order[axis] = axis;
         }
+        double[][] inputAxes = sortByVariance(vectors, matrix);
+        double inputVariance = sumTrailingVariances(matrix);
         for (int sweep = 0; sweep < SWEEP_COUNT; sweep++) {
             for (int first = 0; first < size; first++) {
                 for (int second = first + 1; second < size; second++) {
@@ -75,8 +81,29 @@ final class BasisTrainer {
                 }
             }
         }
-        Arrays.sort(order, Comparator.comparingDouble(axis -> -matrix[axis][axis]));
-        return Arrays.stream(order).map(axis -> vectors[axis]).toArray(double[][]::new);
+        return sumTrailingVariances(matrix) < MAX_TRAILING_VARIANCE_RATIO * inputVariance
+                ? sortByVariance(vectors, matrix)
+                : inputAxes;
+    }
+
+    private static double[][] sortByVariance(double[][] vectors, double[][] matrix) {
+        return IntStream.range(0, vectors.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(axis -> -matrix[axis][axis]))
+                .map(axis -> vectors[axis].clone())
+                .toArray(double[][]::new);
+    }
+
+    /** Sums the variances of the axes after the first stage. */
+    private static double sumTrailingVariances(double[][] matrix) {
+        double[] variances = new double[matrix.length];
+        Arrays.setAll(variances, axis -> matrix[axis][axis]);
+        Arrays.sort(variances);
+        double sum = 0;
+        for (int rank = 0; rank < variances.length - CodeSegment.STAGE_AXIS_COUNT; rank++) {
+            sum += variances[rank];
+        }
+        return sum;
     }
 
     private static void eliminateCovariance(double[][] matrix, double[][] vectors, int first, int second) {

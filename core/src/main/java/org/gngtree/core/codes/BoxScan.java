@@ -6,7 +6,8 @@ import java.util.stream.IntStream;
 import org.gngtree.core.filter.ReferenceDistance;
 
 /**
- * Filters rows by the ball around a box, and decodes the remaining blocks. A row is excluded if its decoded point, rotated back, is
+ * Filters rows by a box if the basis is a permutation, or else by the ball around it,
+ * and decodes the remaining blocks. A row is excluded if its decoded point, rotated back, is
  * farther outside an interval than the row's error. One axis of a block costs as much as all axes of one row, so a block is first
  * tested on the few axes that excluded the most rows of earlier blocks, and only the remaining rows on all axes.
  */
@@ -32,10 +33,17 @@ final class BoxScan extends ProbeScan {
 
     /** The corners are normalized. */
     BoxScan(TileReader tile, CandidateSink sink, float[] lower, float[] upper) {
-        super(tile, sink, computeCentre(lower, upper));
+        super(
+                tile,
+                sink,
+                tile.segment.basis.isPermutation
+                        ? TableFilter.createForBox(tile.segment, lower, upper)
+                        : TableFilter.createForBall(tile.segment, computeCentre(lower, upper)));
         this.lower = lower;
         this.upper = upper;
-        radius = Math.sqrt(ReferenceDistance.computeSquaredDistance(lower, upper, 0)) / 2;
+        radius = tile.segment.basis.isPermutation
+                ? 0
+                : Math.sqrt(ReferenceDistance.computeSquaredDistance(lower, upper, 0)) / 2;
         maxDecodedNorm = tile.segment.grid.computeMaxNorm();
         float maxCoordinate = maxDecodedNorm + addMargin(CodeSegment.MAX_FINITE_ERROR);
         boundedAxes = IntStream.range(0, lower.length)

@@ -2,6 +2,7 @@ package org.gngtree.core.codes;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 
 /**
@@ -16,6 +17,8 @@ public final class CodeBasis {
     final int dimension;
     /** Element {@code 64 * axis + output} is the weight of an input axis in an output axis of its group. Unused ones are 0. */
     final float[] weights;
+    /** Whether the basis only reorders the axes, so that a box remains a box. */
+    final boolean isPermutation;
 
     /** The transpose of each group. */
     private final float[] inverseWeights;
@@ -23,6 +26,8 @@ public final class CodeBasis {
     CodeBasis(int dimension, float[] weights) {
         this.dimension = dimension;
         this.weights = weights;
+        isPermutation =
+                IntStream.range(0, weights.length).allMatch(index -> weights[index] == 0 || weights[index] == 1);
         inverseWeights = new float[weights.length];
         for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {
             checkOrthogonality(firstAxis, getGroupEnd(firstAxis));

@@ -4,19 +4,19 @@ import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.TileReader.BLOCK_SLICE_COUNT;
 import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 
-/** One probe's pass over one segment: a {@link TableFilter} for a ball, and then a test of each remaining row's decoded point. */
+/** One probe's pass over one segment: a {@link TableFilter}, and then a test of each remaining row's decoded point. */
 abstract sealed class ProbeScan permits VectorScan, BoxScan {
     final TileReader tile;
     final CandidateSink sink;
     final TableFilter filter;
 
-    ProbeScan(TileReader tile, CandidateSink sink, float[] normalizedCentre) {
+    ProbeScan(TileReader tile, CandidateSink sink, TableFilter filter) {
         this.tile = tile;
         this.sink = sink;
-        filter = new TableFilter(tile.segment, normalizedCentre);
+        this.filter = filter;
     }
 
-    /** Returns the normalized radius of a ball that contains every row of interest. */
+    /** Returns the normalized radius around the filter's point or box that contains every row of interest. */
     abstract double getRadius();
 
     /** Tests the rows in the mask {@code rows} of a block, and offers those that pass. */
@@ -57,11 +57,12 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
                 int row = Long.numberOfTrailingZeros(remaining) * SLICE_ROW_COUNT;
                 rows |= ScanKernels.SELECTED.selectSums(tile.sums, row, maxSum) << (row % BLOCK_ROW_COUNT);
             }
-            offerRows(
-                    block,
-                    rows & TileReader.maskRange(firstRow - block * BLOCK_ROW_COUNT, endRow - block * BLOCK_ROW_COUNT));
-        }
-    }
+rows &= TileReader.maskRange(firstRow - block * BLOCK_ROW_COUNT, endRow - block * BLOCK_ROW_COUNT);
+if (rows != 0) {
+offerRows(block, rows);
+}
+}
+}
 
     private static int findFirstBlock(long slices) {
         return Long.numberOfTrailingZeros(slices) / BLOCK_SLICE_COUNT;

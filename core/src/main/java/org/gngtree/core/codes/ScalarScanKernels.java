@@ -28,16 +28,15 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public void fillTable(CodeGrid grid, int axis, float coordinate, float scale, byte[] tables, int offset) {
+    public void fillTable(CodeGrid grid, int axis, float start, float end, float scale, byte[] tables, int offset) {
         float step = grid.steps()[axis] * scale;
         float curvature = grid.curvatures()[axis] * scale;
-        float origin = -coordinate * scale;
         for (int entry = 0; entry < CELL_COUNT; entry++) {
             int index = BlockKernels.getLane(entry);
-            float lower =
-                    Math.fma(EDGES.lower()[index], step, Math.fma(EDGES.lowerSquares()[index], curvature, origin));
-            float upper =
-                    Math.fma(EDGES.upper()[index], step, Math.fma(EDGES.upperSquares()[index], curvature, origin));
+            float lower = Math.fma(
+                    EDGES.lower()[index], step, Math.fma(EDGES.lowerSquares()[index], curvature, -end * scale));
+            float upper = Math.fma(
+                    EDGES.upper()[index], step, Math.fma(EDGES.upperSquares()[index], curvature, -start * scale));
             float gap = Math.max(0, Math.max(lower, -upper));
             tables[offset + entry] = (byte) Math.min(MAX_SUM, (int) (gap * gap));
         }

@@ -19,8 +19,8 @@ interface ScanKernels {
     /** Rotates one group of axes by fused multiply-add in axis order. */
     void rotateVector(float[] weights, float[] vector, int firstAxis, int endAxis, float[] rotated);
 
-    /** Fills the table at {@code offset} with the squares of {@code scale} times the gap to each entry's cells, rounded down. */
-    void fillTable(CodeGrid grid, int axis, float coordinate, float scale, byte[] tables, int offset);
+    /** Fills the table at {@code offset} with the squares of {@code scale} times the gap between an interval and each entry's cells, rounded down. */
+    void fillTable(CodeGrid grid, int axis, float start, float end, float scale, byte[] tables, int offset);
 
     /** Stores in {@code sums} the smallest sum of table entries within each box, for one vector of blocks from {@code firstBlock}. */
     void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, byte[] sums);

@@ -59,18 +59,19 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public void fillTable(CodeGrid grid, int axis, float coordinate, float scale, byte[] tables, int offset) {
+    public void fillTable(CodeGrid grid, int axis, float start, float end, float scale, byte[] tables, int offset) {
         FloatVector step = FloatVector.broadcast(FLOATS, grid.steps()[axis] * scale);
         FloatVector curvature = FloatVector.broadcast(FLOATS, grid.curvatures()[axis] * scale);
-        FloatVector origin = FloatVector.broadcast(FLOATS, -coordinate * scale);
+        FloatVector negatedStart = FloatVector.broadcast(FLOATS, -start * scale);
+        FloatVector negatedEnd = FloatVector.broadcast(FLOATS, -end * scale);
         IntVector words = IntVector.zero(INTS);
         for (int index = BYTE_COUNT - FLOAT_COUNT; index >= 0; index -= FLOAT_COUNT) {
             FloatVector lower = step.fma(
                     FloatVector.fromArray(FLOATS, EDGES.lower(), index),
-                    curvature.fma(FloatVector.fromArray(FLOATS, EDGES.lowerSquares(), index), origin));
+                    curvature.fma(FloatVector.fromArray(FLOATS, EDGES.lowerSquares(), index), negatedEnd));
             FloatVector upper = step.fma(
                     FloatVector.fromArray(FLOATS, EDGES.upper(), index),
-                    curvature.fma(FloatVector.fromArray(FLOATS, EDGES.upperSquares(), index), origin));
+                    curvature.fma(FloatVector.fromArray(FLOATS, EDGES.upperSquares(), index), negatedStart));
             FloatVector gap = lower.reinterpretAsInts()
                     .max(upper.neg().reinterpretAsInts())
                     .max(0)

@@ -9,7 +9,7 @@ import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 import java.util.Arrays;
 
 /**
- * Excludes the rows whose cells lie outside a ball, by summing byte tables of squared gaps. Tables are filled when a stage is first
+ * Excludes the rows whose cells are farther than a radius from a point or a box, by summing byte tables of squared gaps. Tables are filled when a stage is first
  * reached, and again after the radius has shrunk.
  */
 final class TableFilter {
@@ -22,9 +22,11 @@ final class TableFilter {
     private static final double REFILL_RADIUS_RATIO = 0.85;
     private static final int MAX_SHIFT = 5;
 
-    /** The rotated centre of the ball. */
-    final float[] point;
+    /** The rotated corners. For a ball, both are its centre. */
+    final float[] lower;
 
+    private final float[] upper;
+    /** The norm of the centre of a ball; 0 for a box, whose corners have no rounding error. */
     final double pointNorm;
 
     private final CodeSegment segment;
@@ -40,19 +42,30 @@ final class TableFilter {
     /** The block after the last one in {@link #boxSums}. */
     private int boxEndBlock;
 
-    TableFilter(CodeSegment segment, float[] normalizedCentre) {
+    private TableFilter(CodeSegment segment, float[] lower, float[] upper, double pointNorm) {
         this.segment = segment;
-        point = segment.basis.rotateVector(normalizedCentre);
+        this.lower = lower;
+        this.upper = upper;
+        this.pointNorm = pointNorm;
+        tables = new byte[segment.stageCount][];
+        pointCells = new byte[segment.getAxisCount(0)];
+        for (int axis = 0; axis < pointCells.length; axis++) {
+            pointCells[axis] = (byte) segment.grid.findCell(axis, lower[axis]);
+        }
+    }
+
+    static TableFilter createForBall(CodeSegment segment, float[] normalizedCentre) {
+        float[] point = segment.basis.rotateVector(normalizedCentre);
         double squaredNorm = 0;
         for (float coordinate : normalizedCentre) {
             squaredNorm += (double) coordinate * coordinate;
         }
-        pointNorm = Math.sqrt(squaredNorm);
-        tables = new byte[segment.stageCount][];
-        pointCells = new byte[segment.getAxisCount(0)];
-        for (int axis = 0; axis < pointCells.length; axis++) {
-            pointCells[axis] = (byte) segment.grid.findCell(axis, point[axis]);
-        }
+        return new TableFilter(segment, point, point, Math.sqrt(squaredNorm));
+    }
+
+    /** The corners are normalized, and the basis must be a permutation. */
+    static TableFilter createForBox(CodeSegment segment, float[] lower, float[] upper) {
+        return new TableFilter(segment, segment.basis.rotateVector(lower), segment.basis.rotateVector(upper), 0);
     }
 
     /** Bounds all rounding errors of a normalized {@code distance} from the centre. See {@link SegmentScanner}. */
@@ -146,7 +159,8 @@ final class TableFilter {
         float scale = (float) (SCALED_RADIUS * Math.sqrt(1 << shift) / tableRadius);
         for (int column = 0; column < segment.getAxisCount(stage); column++) {
             int axis = stage * STAGE_AXIS_COUNT + column;
-            KERNELS.fillTable(segment.grid, axis, point[axis], scale, tables[stage], column * SLICE_ROW_COUNT);
+            KERNELS.fillTable(
+                    segment.grid, axis, lower[axis], upper[axis], scale, tables[stage], column * SLICE_ROW_COUNT);
         }
         filledStageCount++;
     }

@@ -8,7 +8,7 @@ final class VectorScan extends ProbeScan {
     private final double inverseScale;
 
     VectorScan(TileReader tile, CandidateSink sink, float[] vector) {
-        super(tile, sink, tile.segment.normalization.normalizeVector(vector));
+        super(tile, sink, TableFilter.createForBall(tile.segment, tile.segment.normalization.normalizeVector(vector)));
         inverseScale = 1 / tile.segment.normalization.scale();
     }
 
@@ -21,7 +21,7 @@ final class VectorScan extends ProbeScan {
     void offerRows(int blockInTile, long rows) {
         boolean isDense = Long.bitCount(rows) >= MIN_DENSE_ROW_COUNT;
         if (isDense) {
-            BlockKernels.SELECTED.measureLanes(tile.decodeBlock(blockInTile), filter.point, tile.squaredDistances);
+            BlockKernels.SELECTED.measureLanes(tile.decodeBlock(blockInTile), filter.lower, tile.squaredDistances);
         }
         for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
             int rowInBlock = Long.numberOfTrailingZeros(remaining);
@@ -29,7 +29,7 @@ final class VectorScan extends ProbeScan {
             float squaredEstimate = isDense
                     ? tile.squaredDistances[BlockKernels.getLane(rowInBlock)]
                     : ScanKernels.SELECTED.measurePositions(
-                            tile.segment.grid, tile.readPositions(rowInTile), filter.point);
+                            tile.segment.grid, tile.readPositions(rowInTile), filter.lower);
             offerRow(tile.getFirstRow() + rowInTile, Math.sqrt(squaredEstimate));
         }
     }
