@@ -57,12 +57,12 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
                 int row = Long.numberOfTrailingZeros(remaining) * SLICE_ROW_COUNT;
                 rows |= ScanKernels.SELECTED.selectSums(tile.sums, row, maxSum) << (row % BLOCK_ROW_COUNT);
             }
-rows &= TileReader.maskRange(firstRow - block * BLOCK_ROW_COUNT, endRow - block * BLOCK_ROW_COUNT);
-if (rows != 0) {
-offerRows(block, rows);
-}
-}
-}
+            rows &= TileReader.maskRange(firstRow - block * BLOCK_ROW_COUNT, endRow - block * BLOCK_ROW_COUNT);
+            if (rows != 0) {
+                offerRows(block, rows);
+            }
+        }
+    }
 
     private static int findFirstBlock(long slices) {
         return Long.numberOfTrailingZeros(slices) / BLOCK_SLICE_COUNT;

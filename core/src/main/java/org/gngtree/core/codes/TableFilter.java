@@ -30,6 +30,7 @@ final class TableFilter {
     final double pointNorm;
 
     private final CodeSegment segment;
+    private final int maxShift;
     private final byte[] pointCells;
     private final byte[][] tables;
     private final byte[] boxSums = new byte[SLICE_ROW_COUNT];
@@ -42,11 +43,12 @@ final class TableFilter {
     /** The block after the last one in {@link #boxSums}. */
     private int boxEndBlock;
 
-    private TableFilter(CodeSegment segment, float[] lower, float[] upper, double pointNorm) {
+    private TableFilter(CodeSegment segment, float[] lower, float[] upper, double pointNorm, int maxShift) {
         this.segment = segment;
         this.lower = lower;
         this.upper = upper;
         this.pointNorm = pointNorm;
+        this.maxShift = maxShift;
         tables = new byte[segment.stageCount][];
         pointCells = new byte[segment.getAxisCount(0)];
         for (int axis = 0; axis < pointCells.length; axis++) {
@@ -60,12 +62,12 @@ final class TableFilter {
         for (float coordinate : normalizedCentre) {
             squaredNorm += (double) coordinate * coordinate;
         }
-        return new TableFilter(segment, point, point, Math.sqrt(squaredNorm));
+        return new TableFilter(segment, point, point, Math.sqrt(squaredNorm), MAX_SHIFT);
     }
 
-    /** The corners are normalized, and the basis must be a permutation. */
+    /** The corners are normalized, and the basis must be a permutation. No sum is shifted, so any one axis excludes a row. */
     static TableFilter createForBox(CodeSegment segment, float[] lower, float[] upper) {
-        return new TableFilter(segment, segment.basis.rotateVector(lower), segment.basis.rotateVector(upper), 0);
+        return new TableFilter(segment, segment.basis.rotateVector(lower), segment.basis.rotateVector(upper), 0, 0);
     }
 
     /** Bounds all rounding errors of a normalized {@code distance} from the centre. See {@link SegmentScanner}. */
@@ -134,7 +136,7 @@ final class TableFilter {
         int stage = 0;
         for (int rank = 0; rank < segment.stageCount && survivors != 0; rank++) {
             // Later stages add less, so their tables have finer units and lose less to rounding down.
-            int shift = Math.min(MAX_SHIFT, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank + 1));
+            int shift = Math.min(maxShift, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank + 1));
             if (rank == filledStageCount) {
                 fillTables(stage, shift);
             }

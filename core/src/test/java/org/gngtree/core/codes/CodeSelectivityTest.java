@@ -57,4 +57,11 @@ class CodeSelectivityTest {
         // A row far into an unbounded cell has too large an error to be certainly inside.
         assertThat(box.countCertainRows()).isGreaterThan(box.getOfferedRowCount() * 95L / 100);
     }
+
+    @ParameterizedTest
+    @CsvSource({"LATTICE, 64, true", "LOW_RANK, 16, true", "LOW_RANK, 64, false", "CLUSTERS, 64, false"})
+    void onlyCorrelatedRowsOfSeveralStagesAreRotated(InputKind kind, int dimension, boolean expectsPermutation) {
+        RowBlock rows = RowBlock.wrap(dimension, 0, kind.generateValues(new SplittableRandom(1), ROW_COUNT, dimension));
+        assertThat(CodeBasis.trainBasis(rows).isPermutation).isEqualTo(expectsPermutation);
+    }
 }
