@@ -10,6 +10,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | Build | [root-contention](root-contention.md) | Exchanging statistics against gathering samples |
 | | [skew](skew.md) | Splitting large children in place, and balancing shards |
 | | [data-movement](data-movement.md) | A pulled, direct shuffle and copied replicas |
+| | [version-layout](version-layout.md) | Replicating codes instead of rows, with and without row files |
 | | [stragglers](stragglers.md) | Hedging, speculation and avoiding slow workers |
 | | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |
 | | [direct-io](direct-io.md) | Bypassing the page cache, and a heap that never grows |

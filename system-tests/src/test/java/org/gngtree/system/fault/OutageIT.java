@@ -100,6 +100,7 @@ class OutageIT {
 
     /** The killed workers include a builder, so the other replicas of its shards must read from the input chunks. */
     @Test
+    @FullSuiteOnly
     void servesQueriesWhenBuildersAreKilledAfterCommit() throws Exception {
         Scenario.runScenario("builders_down", scenario -> {
             ProcessCluster cluster = scenario.getCluster();
