@@ -21,20 +21,30 @@ final class SearchWarmUp {
     private static final int DIMENSION = 64;
     private static final int LEAF_COUNT = 32;
     private static final int LEAF_SIZE = 150;
-    private static final int WRITE_COUNT = 4;
-    private static final int BATCH_COUNT = 450;
+    private static final int WRITE_COUNT = 3;
+    private static final int BATCH_COUNT = 225;
     private static final String INSTANCE_ID = "warm-up";
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
-    private SearchWarmUp() {}
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** The deviation of a term that all axes share. Only rows with correlated axes get a rotated basis. */
+    private final double sharedDeviation;
+
+    private SearchWarmUp(double sharedDeviation) {
+        this.sharedDeviation = sharedDeviation;
+    }
 
     static void runOnce() {
         if (STARTED.getAndSet(true)) {
             return;
         }
-        SplittableRandom random = new SplittableRandom(1);
-        List<Subtree> subtrees =
-                List.of(createSubtree(random, true), createSubtree(random, true), createSubtree(random, false));
+        new SearchWarmUp(0).searchShard();
+        new SearchWarmUp(0.25).searchShard();
+    }
+
+    private void searchShard() {
+        List<Subtree> subtrees = List.of(createSubtree(true), createSubtree(true), createSubtree(false));
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try {
             for (int index = 0; index < WRITE_COUNT; index++) {
@@ -45,7 +55,7 @@ final class SearchWarmUp {
             for (int index = 0; index < BATCH_COUNT; index++) {
                 List<IndexTask> tasks = new ArrayList<>();
                 while (tasks.size() <= index % 3) {
-                    Query query = Query.fromBytes(createQuery(random).toBytes());
+                    Query query = Query.fromBytes(createQuery().toBytes());
                     tasks.add(IndexTask.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
                 }
                 BatchSearch.run(
@@ -68,14 +78,11 @@ final class SearchWarmUp {
     }
 
     /** Rows whose variance is concentrated are mostly excluded by the first stage of a scan. */
-    private static Subtree createSubtree(SplittableRandom random, boolean isConcentrated) {
+    private Subtree createSubtree(boolean isConcentrated) {
         RowBlock rows = new RowBlock(DIMENSION, LEAF_COUNT * LEAF_SIZE);
         for (int row = 0; row < LEAF_COUNT * LEAF_SIZE; row++) {
             boolean isNearDuplicate = !isConcentrated && row < LEAF_SIZE;
-            rows.addRow(
-                    row,
-                    isNearDuplicate ? drawNearDuplicate(random) : drawVector(random, row / LEAF_SIZE, isConcentrated),
-                    0);
+            rows.addRow(row, isNearDuplicate ? drawNearDuplicate() : drawVector(row / LEAF_SIZE, isConcentrated), 0);
         }
         List<TreeNode> leaves = IntStream.range(0, LEAF_COUNT)
                 .mapToObj(leaf -> TreeNode.createLeaf(leaf, rows, leaf * LEAF_SIZE, LEAF_SIZE))
@@ -84,8 +91,8 @@ final class SearchWarmUp {
                 TreeNode.createInnerNode(0, Splitter.ofIdRanges(0, rows.getRowCount() - 1, LEAF_COUNT), leaves), rows);
     }
 
-    private static Query createQuery(SplittableRandom random) {
-        float[] vector = drawVector(random, random.nextInt(2 * LEAF_COUNT), random.nextInt(8) > 0);
+    private Query createQuery() {
+        float[] vector = drawVector(random.nextInt(2 * LEAF_COUNT), random.nextInt(8) > 0);
         return switch (random.nextInt(4)) {
             case 0 -> new Query.Box(shiftVector(vector, -0.6f), shiftVector(vector, 0.6f), -1, 100);
             case 1 -> Query.Radius.fromRadius(vector, 0.8, -1, 100);
@@ -94,16 +101,17 @@ final class SearchWarmUp {
     }
 
     /** Leaves lie along axis 0 and overlap, so that every pruning test has both outcomes. */
-    private static float[] drawVector(SplittableRandom random, int leaf, boolean isConcentrated) {
+    private float[] drawVector(int leaf, boolean isConcentrated) {
+        double sharedTerm = random.nextGaussian(0, sharedDeviation);
         float[] vector = new float[DIMENSION];
         for (int axis = 0; axis < DIMENSION; axis++) {
-            vector[axis] = (float) random.nextGaussian(0, (isConcentrated && axis >= 12) ? 0.02 : 0.25);
+            vector[axis] = (float) random.nextGaussian(sharedTerm, (isConcentrated && axis >= 12) ? 0.02 : 0.25);
         }
         vector[0] += (float) leaf / LEAF_COUNT * (isConcentrated ? 4 : 1);
         return vector;
     }
 
-    private static float[] drawNearDuplicate(SplittableRandom random) {
+    private float[] drawNearDuplicate() {
         float[] vector = new float[DIMENSION];
         for (int axis = 0; axis < DIMENSION; axis++) {
             vector[axis] = 0.1f + random.nextInt(8) * Math.ulp(0.1f);

@@ -43,7 +43,6 @@ class BatchSearchTest {
         assertThat(search.roundRowCounts).isEmpty();
     }
 
-    /** The rows of a block that pass the code filter can all lie outside the scanned range, which leaves an empty range. */
     @Test
     void emptyRangeOfCodesHasNoLeaves() throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, 200, DIMENSION);
