@@ -22,6 +22,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [query-speed](query-speed.md) | Projected codes and the distributed query path |
 | | [search-speed](search-speed.md) | Splitting hyperplanes, and reading candidates last |
 | | [codes](codes.md) | 6-bit codes in a PCA basis, their margins, and slower boxes |
+| | [batch-search](batch-search.md) | Searching by bounds in few rounds, and exact leaves of near-duplicates |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
