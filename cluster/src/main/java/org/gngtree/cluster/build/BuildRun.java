@@ -73,7 +73,7 @@ final class BuildRun {
         workspace.getValues().publishPlan(tree, plan);
         if (inputChecksum == null) {
             progress.advanceTo(BuildPhase.PARTITION, 0);
-            inputChecksum = services.shuffle.sortPartitions(workspace, grower.getBalancedJob(), tree, plan);
+            inputChecksum = services.shuffle.sortPartitions(workspace, job, tree, plan);
         }
         for (boolean isPublished = false; !isPublished; ) {
             buildMissingShards(tree, plan);
@@ -105,8 +105,7 @@ final class BuildRun {
         TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ !services.shuffle.fixesBuilders(workspace),
-                (worker, index) ->
-                        services.shardBuilder.requestShard(worker, grower.getBalancedJob(), tree, plan, index, null),
+                (worker, index) -> services.shardBuilder.requestShard(worker, job, tree, plan, index, null),
                 (index, result) -> {
                     shards.addShard(index, result);
                     reportShardProgress(plan);

@@ -87,7 +87,7 @@ final class RowExchange {
                         node.scheduler(),
                         route.hedgePolicy(),
                         index -> route.targetFunction()
-                                .apply(workspace.getInput().orderReplicas(node, request.job(), index)),
+                                .apply(workspace.getInput().orderReplicas(node, index)),
                         (worker, partitions) -> pullFromWorker(workspace, worker, route.method(), request, partitions))
                 .limitConcurrency(getCallLimit(workspace, kind))
                 .limitHedging(() -> !hasSeenSortingSource(workspace))
@@ -119,7 +119,7 @@ final class RowExchange {
                     && remaining.stream()
                             .noneMatch(index -> workspace
                                             .getInput()
-                                            .orderReplicas(node, request.job(), index)
+                                            .orderReplicas(node, index)
                                             .indexOf(worker)
                                     == 0)) {
                 throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");

@@ -15,6 +15,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.core.gng.Splitter;
+import org.gngtree.core.tree.ChildStatistics;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.UpperTree;
 
@@ -23,17 +24,17 @@ public final class LevelTrainer {
     private final NodeContext node;
     private final TrainingPlan statisticsExchange;
     private final TrainingPlan sampleGathering;
-    private final ReduceTree<Integer, CountChildrenTask.Counts> childCounter;
+    private final ReduceTree<Integer, ChildStatistics> childCounter;
 
     public LevelTrainer(NodeContext node, Workspaces workspaces, Shuffle shuffle, BuildRecorder recorder) {
         this.node = node;
         statisticsExchange = new StatisticsExchange(node, workspaces, recorder);
         sampleGathering = new SampleGathering(node, workspaces, shuffle, recorder);
-        childCounter = new ReduceTree<>(node, workspaces, recorder, new CountChildrenTask(node));
+        childCounter = new ReduceTree<>(node, workspaces, recorder, new CountChildrenTask(node.scheduler()));
     }
 
-    /** Returns the published level that splits the open nodes of {@code tree}. */
-    Level trainLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
+    /** Returns {@code tree} with its open nodes split. */
+    UpperTree addLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
         workspace.getValues().publishTree(tree);
         Map<Integer, Splitter> splitters = new TreeMap<>();
         for (TrainingPlan plan : List.of(statisticsExchange, sampleGathering)) {
@@ -47,12 +48,7 @@ public final class LevelTrainer {
         int levelCount = tree.getLevels().size();
         Level level = tree.createLevel(List.copyOf(splitters.values()));
         workspace.getValues().publishLevel(levelCount, level);
-        return level;
-    }
-
-    /** Assigns all rows through the first {@code levelCount} published levels. */
-    CountChildrenTask.Counts countChildren(Workspace workspace, BuildJob job, int levelCount) {
-        return childCounter.reduceAll(workspace, job, levelCount);
+        return tree.grow(level, childCounter.reduceAll(workspace, job, levelCount + 1));
     }
 
     private TrainingPlan selectPlan(Workspace workspace, UpperTree tree, int treeNodeId) {

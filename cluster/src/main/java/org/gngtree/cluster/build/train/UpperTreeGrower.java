@@ -8,7 +8,6 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.Leadership;
-import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.UpperTree;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,8 @@ public final class UpperTreeGrower {
     private final CheckpointStore checkpoints;
     private final Leadership leadership;
     private final Workspace workspace;
+    private final BuildJob job;
     private final ProgressReporter progress;
-    private final ScanBalancer balancer = new ScanBalancer();
-    private BuildJob job;
     private @Nullable UpperTree upperTree;
 
     public UpperTreeGrower(
@@ -46,21 +44,10 @@ public final class UpperTreeGrower {
             int levelCount = tree.getLevels().size();
             // The number of levels is unknown in advance, and each tends to have fewer rows than the last.
             progress.advanceTo(levelCount == 0 ? BuildPhase.SCAN : BuildPhase.TRAIN, 1 - Math.pow(0.7, levelCount));
-            Level level = levelTrainer.trainLevel(workspace, job, tree, checkActive);
-            // Partitions move only at a pass, which reads them anyway and leaves their next samples with the new
-            // worker.
-            job = job.withShares(balancer.getShares());
-            CountChildrenTask.Counts counts = levelTrainer.countChildren(workspace, job, levelCount + 1);
-            balancer.recordPass(counts.secondsByWorker());
-            tree = tree.grow(level, counts.statistics());
+            tree = levelTrainer.addLevel(workspace, job, tree, checkActive);
             checkpoints.saveInBackground(leadership, job.key(), tree);
         }
         return tree;
-    }
-
-    /** Returns the job with the partition shares that the passes so far suggest. */
-    public BuildJob getBalancedJob() {
-        return job.withShares(balancer.getShares());
     }
 
     private UpperTree restoreOrCreateTree() {

@@ -41,7 +41,7 @@ public record BuildInput(
     }
 
     /** Returns the workers that can scan a partition. All nodes prefer the same one, which holds the cached state. */
-    public List<String> orderReplicas(NodeContext node, BuildJob job, int partitionIndex) {
+    public List<String> orderReplicas(NodeContext node, int partitionIndex) {
         Partition partition = partitions.get(partitionIndex);
         List<String> replicas = new ArrayList<>(
                 node.getCatalog().requireBlob(partition.chunk().blobName()).replicas());
@@ -50,7 +50,6 @@ public record BuildInput(
             // Spreads the partitions of a failed worker over all its peers.
             Collections.reverse(replicas.subList(1, replicas.size()));
         }
-        job.shares().reorderReplicas(partitionIndex, replicas);
         return node.peers().orderByHealth(replicas);
     }
 }

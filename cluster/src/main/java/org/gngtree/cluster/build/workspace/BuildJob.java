@@ -10,17 +10,9 @@ import org.gngtree.cluster.rpc.TrafficMeter;
  * @param repair whether the request rebuilds a lost shard of a committed build
  * @param sender the node that sent the request, which holds every shared value that the request needs
  */
-public record BuildJob(BuildKey key, long revision, boolean repair, String sender, PartitionShares shares) {
-    public BuildJob(BuildKey key, long revision, boolean repair, String sender) {
-        this(key, revision, repair, sender, PartitionShares.UNCHANGED);
-    }
-
-    public BuildJob withShares(PartitionShares newShares) {
-        return new BuildJob(key, revision, repair, sender, newShares);
-    }
-
+public record BuildJob(BuildKey key, long revision, boolean repair, String sender) {
     public BuildJob forwardFrom(String node) {
-        return new BuildJob(key, revision, repair, node, shares);
+        return new BuildJob(key, revision, repair, node);
     }
 
     /** A request of a build. */

@@ -78,7 +78,7 @@ public final class ReduceTree<A, R> {
     private R reduceRemotely(
             Workspace workspace, BuildJob job, byte[] arguments, List<Integer> partitions, int maxHeight) {
         Function<Integer, List<String>> replicaFunction =
-                index -> workspace.getInput().orderReplicas(node, job, index);
+                index -> workspace.getInput().orderReplicas(node, index);
         SortedMap<String, List<Integer>> partitionsByWorker = new TreeMap<>();
         for (int index : partitions) {
             String worker = replicaFunction.apply(index).stream().findFirst().orElse(node.getName());
