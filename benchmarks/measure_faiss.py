@@ -49,7 +49,9 @@ def time_passes(run_pass: Callable[[], list[np.ndarray]]) -> tuple[list[np.ndarr
 
 def search_query(index: faiss.IndexFlatL2, vector: np.ndarray, query: dict[str, Any]) -> np.ndarray:
     ids: np.ndarray = (
-        index.search(vector, query["k"])[1][0] if "k" in query else index.range_search(vector, query["squared_radius"])[2]
+        index.search(vector, query["k"])[1][0]
+        if "k" in query
+        else index.range_search(vector, query["squared_radius"])[2]
     )
     return ids
 

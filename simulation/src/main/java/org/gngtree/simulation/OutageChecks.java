@@ -155,6 +155,9 @@ final class OutageChecks {
                     random.drawElement(survivors),
                     index % 4 == 0 ? queries.createFullQuery() : queries.drawQuery(),
                     version);
+            if (index % 4 == 0) {
+                requireAnswer(random.drawElement(survivors), queries.createFullRadiusQuery(), version);
+            }
             client.sleepBetween(Duration.ofMillis(10), Duration.ofSeconds(15));
         }
         recovery.run();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowReader;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.RecordReader;

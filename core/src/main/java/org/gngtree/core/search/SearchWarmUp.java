@@ -107,6 +107,10 @@ final class SearchWarmUp {
         for (int axis = 0; axis < DIMENSION; axis++) {
             vector[axis] = (float) random.nextGaussian(sharedTerm, (isConcentrated && axis >= 12) ? 0.02 : 0.25);
         }
+        // Correlated axes make the basis a rotation, as it is for most data.
+        for (int axis = 12; isConcentrated && axis < DIMENSION; axis++) {
+            vector[axis] += 0.7f * vector[axis % 12];
+        }
         vector[0] += (float) leaf / LEAF_COUNT * (isConcentrated ? 4 : 1);
         return vector;
     }

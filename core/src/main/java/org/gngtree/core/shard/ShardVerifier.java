@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowReader;
 import org.gngtree.core.io.SectionReader;
-import org.gngtree.core.rows.RowReader;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.UpperTree;
 

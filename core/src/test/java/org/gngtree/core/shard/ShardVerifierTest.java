@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
@@ -28,14 +29,14 @@ class ShardVerifierTest {
     private static final int SUBTREE_ROW_LIMIT = 200;
 
     private final RowBlock rows = TestIndex.generateRows(InputKind.CLUSTERS, ROW_COUNT, DIMENSION);
-    private final TestIndex sharded = buildIndex(SUBTREE_ROW_LIMIT);
-    private final TestIndex single = buildIndex(ROW_COUNT);
+    private final TestIndex sharded = buildIndex(rows, SUBTREE_ROW_LIMIT);
+    private final TestIndex single = buildIndex(rows, ROW_COUNT);
     private final Subtree subtree = single.subtrees().getFirst().getFirst();
 
     ShardVerifierTest() throws IOException {}
 
     /** Stores the rows in leaf order, so that a test can address those of a leaf directly. */
-    private TestIndex buildIndex(int subtreeRowLimit) throws IOException {
+    private static TestIndex buildIndex(RowBlock rows, int subtreeRowLimit) throws IOException {
         TestIndex index = TestIndex.build(rows, LEAF_SIZE, subtreeRowLimit);
         index.subtrees().forEach(subtrees -> subtrees.replaceAll(TreeFixtures::copyInLeafOrder));
         return index;
@@ -144,7 +145,22 @@ class ShardVerifierTest {
     /** Takes one frame, such as one of codes, from the index of the same tree with one value moved inside its leaf's box. */
     @Test
     void reportsEachFrameThatEncodesAnotherRow() throws IOException {
-        assertThat(writeFrames(readFrames(single)).verifyShards()).isEmpty();
+        assertWrongFramesAreReported(single);
+    }
+
+    @Test
+    void reportsAnExactLeafThatEncodesAnotherRow() throws IOException {
+        float[] values = new float[ROW_COUNT * DIMENSION];
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < values.length; index++) {
+            values[index] = 1 + random.nextInt(15) * Math.ulp(1f);
+        }
+        assertWrongFramesAreReported(buildIndex(RowBlock.wrap(DIMENSION, 0, values), ROW_COUNT));
+    }
+
+    private static void assertWrongFramesAreReported(TestIndex single) throws IOException {
+        Subtree subtree = single.subtrees().getFirst().getFirst();
+        assertThat(writeFrames(single, readFrames(single)).verifyShards()).isEmpty();
         Hyperbox box = subtree.root().getLeaves().getFirst().box();
         float[] values = subtree.rows().getValues();
         float original = values[0];
@@ -155,7 +171,7 @@ class ShardVerifierTest {
         for (int index = 0; index < wrongFrames.size(); index++) {
             List<byte[]> frames = readFrames(single);
             if (!Arrays.equals(frames.set(index, wrongFrames.get(index)), wrongFrames.get(index))) {
-                assertProblems(writeFrames(frames), "differs from the encoding of its rows");
+                assertProblems(writeFrames(single, frames), "differs from the encoding of its rows");
                 plantedCount++;
             }
         }
@@ -191,10 +207,12 @@ class ShardVerifierTest {
     /** Copies the single index file, with {@code replacement} for each occurrence of {@code original} in a frame. */
     private TestIndex replaceBytes(ByteBuffer original, ByteBuffer replacement) throws IOException {
         HexFormat hex = HexFormat.ofDelimiter(" ");
-        return writeFrames(readFrames(single).stream()
-                .map(frame -> hex.parseHex(hex.formatHex(frame)
-                        .replace(hex.formatHex(original.array()), hex.formatHex(replacement.array()))))
-                .toList());
+        return writeFrames(
+                single,
+                readFrames(single).stream()
+                        .map(frame -> hex.parseHex(hex.formatHex(frame)
+                                .replace(hex.formatHex(original.array()), hex.formatHex(replacement.array()))))
+                        .toList());
     }
 
     private static List<byte[]> readFrames(TestIndex index) throws IOException {
@@ -208,7 +226,7 @@ class ShardVerifierTest {
         return frames;
     }
 
-    private TestIndex writeFrames(List<byte[]> frames) throws IOException {
+    private static TestIndex writeFrames(TestIndex single, List<byte[]> frames) throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         SectionWriter writer = new SectionWriter(file, IndexWriter.createHeader(TestIndex.INSTANCE_ID));
         writer.writeFrame(frames.getFirst());

@@ -178,6 +178,9 @@ class OutageIT {
             assertThat(scenario.queryAllRows(cluster.getNodesExcept(down).getLast())
                             .status())
                     .isEqualTo(200);
+            assertThat(scenario.measureAllRows(cluster.getNodesExcept(down).getLast())
+                            .status())
+                    .isEqualTo(200);
             scenario.awaitWrites();
         });
         cluster.startNodes(down);

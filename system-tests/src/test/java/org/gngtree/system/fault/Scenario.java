@@ -224,6 +224,13 @@ final class Scenario {
         return sendRequest(node, workload.getRequests().runQuery(QueryRequest.createBox(lower, upper)));
     }
 
+    /** Sends one recorded query for the distance of every row, which no index file can answer by itself. */
+    Operation measureAllRows(NodeProcess node) throws InterruptedException {
+        return sendRequest(
+                node,
+                workload.getRequests().runQuery(QueryRequest.createRadius(new float[DIMENSION], Float.MAX_VALUE)));
+    }
+
     /** Waits until the leader counts no missing replica, and verify finds every replica of the latest build intact. */
     void awaitRepair() throws Exception {
         Waiting.waitUntil("all replicas to be repaired", () -> {

@@ -1,7 +1,6 @@
-package org.gngtree.core.rows;
+package org.gngtree.core.data;
 
 import java.io.IOException;
-import org.gngtree.core.data.RowBlock;
 
 /** Reads consecutive rows of one shard: from its row file by row index, or from the input chunks by id. */
 @FunctionalInterface
