@@ -3,6 +3,7 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
+import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.cluster.catalog.Blob;
@@ -15,7 +16,8 @@ class DamagedInputTest {
         ScriptedCluster scripted = new ScriptedCluster();
         scripted.runScenario(() -> {
             scripted.importer.appendRows(1000);
-            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.builds.awaitBuild(
+                    scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, null, 50, null)));
             scripted.convergence.awaitStorage();
             Blob chunk = scripted.cluster.getCommittedCatalog().blobs().values().stream()
                     .filter(blob -> blob.name().contains("-chunk-"))
@@ -39,7 +41,7 @@ class DamagedInputTest {
             });
 
             assertThat(scripted.queries.sendQuery(
-                            scripted.client.drawNode(), scripted.queries.createFullQuery(), false, 1))
+                            scripted.client.drawNode(), scripted.queries.createFullRadiusQuery(), false, 1))
                     .isEmpty();
         });
     }

@@ -113,13 +113,21 @@ class MigrationTest {
         });
     }
 
-    @Test
-    void versionWithLostInputKeepsThreeCopiesOfItsRows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void versionWithLostInputKeepsThreeCopiesOfItsRows(boolean isDeleted) {
         scripted.runScenario(() -> {
             buildVersion();
             stopAndDowngrade();
-            String chunkName = scripted.findFirstChunk().name();
-            cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(chunkName));
+            Blob chunk = scripted.findFirstChunk();
+            for (SimulatedNode holder : scripted.listHolders(chunk)) {
+                var disk = holder.getMachine().getDisk();
+                if (isDeleted) {
+                    disk.destroyFile(chunk.name());
+                } else {
+                    disk.getFiles().get(chunk.name()).invertByte((int) chunk.size() / 2);
+                }
+            }
             List<Blob> shards = listShards();
 
             startNodes();
@@ -138,7 +146,9 @@ class MigrationTest {
             scripted.listHolders(shards.getFirst())
                     .subList(0, 2)
                     .forEach(node -> node.getMachine().killProcess());
-            assertThat(sendFullQuery()).isEmpty();
+            assertThat(scripted.queries.sendQuery(
+                            cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery(), false, 1))
+                    .isEmpty();
         });
     }
 

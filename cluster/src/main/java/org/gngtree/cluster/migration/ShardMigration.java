@@ -3,7 +3,6 @@ package org.gngtree.cluster.migration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,14 +12,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
-import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ReplaceShard;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.migration.InputChecker.InputState;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.ReplicaHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,21 +35,30 @@ public final class ShardMigration {
 
     private final NodeContext node;
     private final Leadership leadership;
+    private final InputChecker inputChecker;
     private final Set<String> busyWorkers = ConcurrentHashMap.newKeySet();
     private final Set<String> runningShardNames = ConcurrentHashMap.newKeySet();
 
-    public ShardMigration(NodeContext node, Leadership leadership) {
+    public ShardMigration(NodeContext node, Leadership leadership, BlobTransfer transfer) {
         this.node = node;
         this.leadership = leadership;
+        this.inputChecker = new InputChecker(node, leadership, transfer);
     }
 
     /** Makes each idle worker go through its shards. It skips those that another replica has taken. */
     public void startConversions() {
         ReplicaHealth health = new ReplicaHealth(leadership);
-        Map<Long, InputState> inputStates = new HashMap<>();
-        Function<String, InputState> findInputState = shardName ->
-                inputStates.computeIfAbsent(BlobNames.getOwnerId(shardName), buildId -> checkInput(health, buildId));
-        listShardsByWorker(health.getCatalog()).forEach((worker, shardNames) -> {
+        Map<String, List<String>> namesByWorker = listShardsByWorker(health.getCatalog());
+        Map<Long, InputState> inputStates = inputChecker.checkInputs(
+                health,
+                namesByWorker.values().stream()
+                        .flatMap(List::stream)
+                        .map(BlobNames::getOwnerId)
+                        .distinct()
+                        .toList());
+        Function<String, InputState> findInputState =
+                name -> inputStates.getOrDefault(BlobNames.getOwnerId(name), InputState.UNKNOWN);
+        namesByWorker.forEach((worker, shardNames) -> {
             List<Conversion> conversions = shardNames.stream()
                     .filter(name -> findInputState.apply(name) != InputState.UNKNOWN)
                     .map(name -> new Conversion(name, findInputState.apply(name) == InputState.LOST))
@@ -61,18 +70,6 @@ public final class ShardMigration {
                 });
             }
         });
-    }
-
-    private static InputState checkInput(ReplicaHealth health, long buildId) {
-        Catalog catalog = health.getCatalog();
-        List<Blob> unconfirmed = catalog.getInput(buildId).stream()
-                .map(chunk -> catalog.requireBlob(chunk.blobName()))
-                .filter(blob -> health.listConfirmedReplicas(blob).isEmpty())
-                .toList();
-        if (unconfirmed.isEmpty()) {
-            return InputState.PRESENT;
-        }
-        return unconfirmed.stream().anyMatch(health::isLost) ? InputState.LOST : InputState.UNKNOWN;
     }
 
     private static Map<String, List<String>> listShardsByWorker(Catalog catalog) {
@@ -141,13 +138,6 @@ public final class ShardMigration {
                 .findHeartbeat(worker)
                 .filter(heartbeat -> !heartbeat.missingBlobs().contains(name))
                 .isPresent();
-    }
-
-    /** A conversion deletes three copies of the rows, so it waits until it is known whether the input still has them. */
-    private enum InputState {
-        PRESENT,
-        LOST,
-        UNKNOWN
     }
 
     /** With {@code hasLostInput} the shard files are the only copies of some rows, so every replica gets a row file. */

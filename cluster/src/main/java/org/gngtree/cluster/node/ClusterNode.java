@@ -80,7 +80,7 @@ public final class ClusterNode {
         BuildProfiler profiler = new BuildProfiler(node, recorder);
         buildServices =
                 new BuildServices(node, store, transfer, replicator, manifests, versionLoader, recorder, profiler);
-        coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator);
+        coordinator = log == null ? null : new Coordinator(node, log, buildServices, replicator, transfer);
 
         LabelStore labelStore = new LabelStore(node, store, replicator);
         labelStore.registerHandlers();

@@ -24,6 +24,7 @@ import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.schedule.ScheduleRunner;
 import org.gngtree.cluster.storage.BlobReplicator;
+import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.RepairPlanner;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,15 +42,22 @@ final class Coordinator {
     private final ReplicatedLog log;
     private final BuildServices buildServices;
     private final BlobReplicator replicator;
+    private final BlobTransfer transfer;
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
     private volatile @Nullable Leadership lastLeadership;
     private volatile @Nullable ImportSupervisor importSupervisor;
 
-    Coordinator(NodeContext node, ReplicatedLog log, BuildServices buildServices, BlobReplicator replicator) {
+    Coordinator(
+            NodeContext node,
+            ReplicatedLog log,
+            BuildServices buildServices,
+            BlobReplicator replicator,
+            BlobTransfer transfer) {
         this.node = node;
         this.log = log;
         this.buildServices = buildServices;
         this.replicator = replicator;
+        this.transfer = transfer;
         Rpc rpc = node.rpc();
         rpc.registerHandler(
                 PEER_MESSAGE,
@@ -135,7 +143,7 @@ final class Coordinator {
                 "Converting shards",
                 isCurrent,
                 MAINTENANCE_INTERVAL,
-                new ShardMigration(node, leadership)::startConversions);
+                new ShardMigration(node, leadership, transfer)::startConversions);
         tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(
                 "Scheduling builds",

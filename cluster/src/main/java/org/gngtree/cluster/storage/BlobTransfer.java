@@ -42,6 +42,11 @@ public final class BlobTransfer {
         return node.peers().callNode(target, FETCH, new FetchRequest(blob));
     }
 
+    /** Has {@code worker} checksum its copy of {@code blob}, and mark it if it is damaged. Returns whether it is confirmed intact. */
+    public boolean requestCheck(String worker, Blob blob) {
+        return Tasks.tryAction("Checking " + blob.name(), () -> requestFetch(worker, blob.withReplicas(List.of())));
+    }
+
     /** Makes this node hold {@code blob} durably. An existing file counts only after it has been reread. */
     public boolean fetchBlob(Blob blob) {
         return fetches.computeShared(
@@ -120,7 +125,7 @@ public final class BlobTransfer {
 
     /** Makes {@code source} check its file, by a fetch without replicas, and returns the error to throw. */
     private ApiException reportCorruptSource(Blob blob, String source) {
-        Tasks.tryAction("Reporting a corrupt file", () -> requestFetch(source, blob.withReplicas(List.of())));
+        requestCheck(source, blob);
         return new ApiException(ErrorCode.UNAVAILABLE, "the copy of " + blob.name() + " on " + source + " is corrupt");
     }
 

@@ -50,7 +50,7 @@ public final class IndexSegment {
             endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
         }
         memoryBytes = leafBytes.capacity()
-                + (long) exactLeaves.size() * IndexSubtree.NODE_OVERHEAD_BYTES
+                + exactLeaves.stream().mapToLong(ExactLeaf::estimateOverheadBytes).sum()
                 + (codes == null ? 0 : codes.getMemoryBytes());
     }
 
@@ -100,5 +100,10 @@ public final class IndexSegment {
     }
 
     /** A leaf and its values. */
-    public record ExactLeaf(IndexNode node, ExactRows rows) {}
+    public record ExactLeaf(IndexNode node, ExactRows rows) {
+        /** Covers the objects, and the column offset of each axis. */
+        private long estimateOverheadBytes() {
+            return 2L * IndexSubtree.NODE_OVERHEAD_BYTES + (long) node.box().lower().length * Integer.BYTES;
+        }
+    }
 }

@@ -70,7 +70,8 @@ public final class ReduceTree<A, R> {
                 () -> node.tasks()
                         .mapParallel(
                                 request.partitions(),
-                                node.scheduler().getCoreCount() + 1,
+                                // A scan can keep most rows of its partition as a sample.
+                                node.getTaskSlotCount(),
                                 index -> total.addResult(function.apply(index))));
         return total.getResult();
     }
