@@ -135,6 +135,10 @@ class MigrationTest {
                     "conversion",
                     () -> listShards().isEmpty() ? null : listShards().toString());
 
+            String drainedWorker = shards.getFirst().replicas().getFirst();
+            scripted.client.runWithRetries("drain", api -> api.setDraining(drainedWorker, true, "key"));
+            scripted.client.sleep(Duration.ofMinutes(3));
+
             for (Blob shard : shards) {
                 String rowsName = BlobNames.getSiblingName(shard.name(), BlobKind.ROWS);
                 assertThat(scripted.listHolders(shard))

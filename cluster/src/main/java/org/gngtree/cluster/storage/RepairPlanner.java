@@ -1,11 +1,14 @@
 package org.gngtree.cluster.storage;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.Leadership;
@@ -16,6 +19,9 @@ import org.gngtree.cluster.membership.Leadership;
  * <p>A worker is added when the viable replicas are too few. A worker is dropped only once enough others have
  * confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
  * the copies on workers that were dropped or removed earlier become replicas again. Repair does not wait for builds.
+ *
+ * <p>A worker deletes a row file with its index file. While an input chunk has no confirmed replica, the row files may be the last
+ * copies of its rows, so the index files of that version lose no replica.
  */
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
@@ -35,9 +41,14 @@ public final class RepairPlanner {
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
+        Map<Long, Boolean> inputConfirmations = new HashMap<>();
         for (Blob blob : catalog.blobs().values()) {
             List<String> replicas = planReplicas(health, placement, blob);
-            if (!replicas.equals(blob.replicas())) {
+            boolean mayDropLastRows = !replicas.containsAll(blob.replicas())
+                    && BlobKind.INDEX.matchesName(blob.name())
+                    && !inputConfirmations.computeIfAbsent(
+                            BlobNames.getOwnerId(blob.name()), buildId -> isInputConfirmed(health, buildId));
+            if (!mayDropLastRows && !replicas.equals(blob.replicas())) {
                 changes.add(new MemberCommands.ChangeReplicas.Change(blob.name(), blob.replicas(), replicas));
                 if (changes.size() == MAX_CHANGE_COUNT) {
                     break;
@@ -47,6 +58,13 @@ public final class RepairPlanner {
         if (!changes.isEmpty()) {
             leadership.commitCommand(new MemberCommands.ChangeReplicas(changes));
         }
+    }
+
+    private static boolean isInputConfirmed(ReplicaHealth health, long buildId) {
+        Catalog catalog = health.getCatalog();
+        return catalog.getInput(buildId).stream()
+                .noneMatch(chunk -> health.listConfirmedReplicas(catalog.requireBlob(chunk.blobName()))
+                        .isEmpty());
     }
 
     private List<String> planReplicas(ReplicaHealth health, Placement placement, Blob blob) {

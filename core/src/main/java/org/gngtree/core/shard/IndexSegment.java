@@ -50,7 +50,9 @@ public final class IndexSegment {
             endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
         }
         memoryBytes = leafBytes.capacity()
-                + exactLeaves.stream().mapToLong(ExactLeaf::estimateOverheadBytes).sum()
+                + exactLeaves.stream()
+                        .mapToLong(ExactLeaf::estimateOverheadBytes)
+                        .sum()
                 + (codes == null ? 0 : codes.getMemoryBytes());
     }
 
