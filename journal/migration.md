@@ -58,3 +58,11 @@ Three runs on 1 million rows had suggested that allocation costs 25%. On the lar
 The first crash test stopped a node at the n-th event of the n-th attempt. With only one node down, the others finished
 the conversion before n reached a reply or a commit, which its own coverage assertion showed. It now names each step and
 crashes at the first occurrence of each name.
+
+An independent check found two ways to lose rows once all replicas of a chunk were damaged, which 0.1.0 survived in its shard files.
+`MigrationTest` fails without either fix.
+
+- The conversion trusted heartbeats, which report a damaged file as present until it is read. Three copies became one. The workers now checksum
+  every replica of the input first, once per leader. Checking one replica per chunk would read a third as much, but could leave two copies unnoticed.
+- A drain deleted row files that could not be refilled. Index files now lose no replica while a chunk of their version has no confirmed one.
+  Row files are still never copied, so such a drain does not finish, and damage that nobody has read yet does not protect them.

@@ -34,3 +34,12 @@ Measured on a shared machine, with one worker and its coordinator on the same on
 - 250,000 `skewed` rows at dimension 2,048 took 124 s, of which `train` took 74, and over 200 s beside other builds. The progress implies more than ten upper
   levels. My guess is that most rows of the isotropic cluster go to one centre at each level. A fix would change the digests.
 - `--partitions 100000` on 2M rows and one core did not finish in 200 s. Each partition computes and merges its own statistics.
+
+## Index files
+
+With index files, `SmallLeafIT` (leaf size 1, 160 MiB, 32 cores) ended its worker in three runs of three. Two were examined:
+
+- One ended while shards were written. A resident splitter always has room for 32 centres, 8 KiB at 64 dimensions, and the cache counted only the stored ones.
+  It now counts the padding. The estimate before a file is opened still omits it.
+- One ended during training, with 63 MB in large arrays. All partitions were scanned at once, and each kept most of its rows as a sample. Scans are now
+  limited to the task slots, which equal the earlier limit if a worker has 1 GiB of heap per slot.
