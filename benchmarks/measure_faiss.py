@@ -67,7 +67,7 @@ def main() -> None:
     rows_path, report_path = map(Path, sys.argv[1:])
     row_count, dimension = map(int, np.fromfile(rows_path, dtype="<u4", count=2))
     faiss.omp_set_num_threads(1)
-    # Above this threshold Faiss uses BLAS, which is faster for a batch. Its unit is queries or query values, by version.
+    # Above this threshold Faiss uses BLAS, which is faster for a batch. Its unit is queries or values, by version.
     faiss.cvar.distance_compute_blas_threshold = min(2 * dimension, BATCH_SIZE - 1)
     index = faiss.IndexFlatL2(dimension)
     index.add(np.fromfile(rows_path, dtype="<f4", offset=8).reshape(row_count, dimension))

@@ -40,6 +40,6 @@ Measured on a shared machine, with one worker and its coordinator on the same on
 With index files, `SmallLeafIT` (leaf size 1, 160 MiB, 32 cores) ended its worker in three runs of three. Two were examined:
 
 - One ended while shards were written. A resident splitter always has room for 32 centres, 8 KiB at 64 dimensions, and the cache counted only the stored ones.
-  It now counts the padding. The estimate before a file is opened still omits it.
+  It now counts the padding. With the default leaves an index then took 1.18 times its file, so the estimate before opening rose from 1.125 to 1.25. That is still too low for small leaves.
 - One ended during training, with 63 MB in large arrays. All partitions were scanned at once, and each kept most of its rows as a sample. Scans are now
   limited to the task slots, which equal the earlier limit if a worker has 1 GiB of heap per slot.

@@ -61,7 +61,7 @@ public final class ShardIndex {
 
     /** Estimates {@link #getMemoryBytes} before the file is opened. */
     public static long estimateMemoryBytes(long fileSize) {
-        return fileSize + fileSize / 8;
+        return fileSize + fileSize / 4;
     }
 
     public int getDimension() {
