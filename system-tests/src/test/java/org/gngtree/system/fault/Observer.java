@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.gngtree.api.Answer;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ScheduleStatus;
@@ -65,6 +66,16 @@ final class Observer implements Consumer<Operation> {
         awaitOperation(
                 "a successful " + List.of(types),
                 operation -> operation.hasSucceeded() && Arrays.stream(types).anyMatch(operation::hasType));
+    }
+
+    /** Waits for the next answer in which a hit has a label. */
+    void awaitLabelledAnswer() throws Exception {
+        awaitOperation(
+                "an answer with a label",
+                operation -> operation.hasType(OperationType.QUERY)
+                        && operation.hasSucceeded()
+                        && operation.parseReply(Answer.class).labels() instanceof List<String> labels
+                        && labels.stream().anyMatch(label -> !label.isEmpty()));
     }
 
     void awaitBuild(String description, Predicate<BuildStatus> condition) throws Exception {

@@ -50,6 +50,7 @@ import org.gngtree.system.workload.WriteOptions;
 final class Scenario {
     private static final int DIMENSION = 32;
     private static final int MIN_ANSWERS_PER_ENDPOINT = 5;
+    private static final int MIN_LABELLED_ANSWER_COUNT = 20;
     private static final WorkloadOptions OPTIONS = new WorkloadOptions(
             "history", DIMENSION, new RowBatch(1, 0, 30_000), 12, 30, 100, Duration.ofSeconds(20), Waiting.TIMEOUT);
     private static final int APPEND_ROW_COUNT = 200;
@@ -93,7 +94,13 @@ final class Scenario {
                 OPTIONS.initialRows().distribution(),
                 "--seed",
                 OPTIONS.initialRows().seed());
-        runScenario(directory, 0, workerFile.toString(), script);
+        runScenario(directory, 0, workerFile.toString(), scenario -> {
+            script.run(scenario);
+            // A short script can end before any version contains the labelled rows.
+            for (int answerCount = 0; answerCount < MIN_LABELLED_ANSWER_COUNT; answerCount++) {
+                scenario.observer.awaitLabelledAnswer();
+            }
+        });
     }
 
     private static void runScenario(Path directory, int spareWorkerCount, String workerFile, Script script)
