@@ -46,3 +46,9 @@ tree nodes already used the pinned catalog, and files outlive it by 60 s.
 
 The Python client had the same fault between the batches or pages of one call. It restarts the call, except in the page
 iterators, whose earlier pages the caller already has.
+
+## A majority lost during an activation
+
+`StaleCoordinatorIT` once killed the leader while a rollback was being activated. Two of six workers knew the new version, and the others answered the queries that
+required it with 503 until a leader existed again. That scenario now kills in the middle of a build, because it tests voting. The limit remains, and
+`OutageIT.servesQueriesWithoutCoordinators` passes only if the activation precedes its kill. Fetching committed catalog updates from peers would remove it.
