@@ -142,7 +142,11 @@ class StaleQuorumTest {
             group.stopMembers(group.listIndexes());
             RatisLog.forceRecovery(group.createOptions(0));
             group.acceptLoss(appliedIds);
-            group.startGroup(1);
+            // The documented order: old copies that form a quorum first have to be restarted once more.
+            group.startMembers(0);
+            group.commitCommands(1);
+            group.startMembers(restored);
+            group.awaitConvergence();
         }
     }
 
