@@ -23,7 +23,7 @@ import org.gngtree.cluster.system.ThreadPriority;
 import org.gngtree.cluster.system.TransportOptions;
 import org.gngtree.core.io.RowPacker;
 import org.gngtree.core.kernel.Kernels;
-import org.gngtree.core.search.BatchSearch;
+import org.gngtree.core.search.SharedScan;
 import org.gngtree.core.tree.ConstructionWarmUp;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.server.config.ClusterConfiguration;
@@ -174,14 +174,14 @@ public final class NodeServer {
     private void warmUpSearchOfRestartedWorker(DirectoryDisk disk) throws IOException {
         if (Kernels.isSimd() && disk.listFiles().stream().anyMatch(BlobKind.INDEX::matchesName)) {
             LOGGER.info("{} holds shards, and compiles the search code before it listens", node.name());
-            BatchSearch.warmUp();
+            SharedScan.warmUp();
         }
     }
 
     /** Vector API code is many times slower until the JIT compiler has optimized it. */
     private static void warmUpKernels(Scheduler scheduler) {
         scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
-            BatchSearch.warmUp();
+            SharedScan.warmUp();
             QueryWarmUp.warmUpEncoding();
             ConstructionWarmUp.buildRandomTrees();
             RowPacker.warmUp();

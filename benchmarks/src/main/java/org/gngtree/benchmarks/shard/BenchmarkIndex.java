@@ -14,14 +14,14 @@ import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.local.LocalIndex;
 import org.gngtree.core.rows.RowFile;
-import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.Hits;
-import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
+import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.search.ShardRouter;
+import org.gngtree.core.search.SharedScan;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
 
@@ -71,7 +71,7 @@ final class BenchmarkIndex {
                     .map(query -> createTask(allShards, query, Double.POSITIVE_INFINITY, -1))
                     .toList());
         }
-        List<IndexTask> tasks = new ArrayList<>();
+        List<ScopedQuery> tasks = new ArrayList<>();
         List<BitSet> selections = new ArrayList<>();
         long startNanos = System.nanoTime();
         for (Query query : queries) {
@@ -96,7 +96,7 @@ final class BenchmarkIndex {
             throws IOException {
         List<List<Hits>> replies = new ArrayList<>(List.of(seedHits));
         for (int worker = 0; worker < workerCount; worker++) {
-            List<IndexTask> tasks = new ArrayList<>();
+            List<ScopedQuery> tasks = new ArrayList<>();
             for (int index = 0; index < queries.size(); index++) {
                 Query query = queries.get(index);
                 tasks.add(createTask(
@@ -114,7 +114,7 @@ final class BenchmarkIndex {
     }
 
     /** @param worker the worker whose part of {@code selection} is searched, or -1 for all of it */
-    private IndexTask createTask(BitSet selection, Query query, double bound, int worker) {
+    private ScopedQuery createTask(BitSet selection, Query query, double bound, int worker) {
         List<ShardIndex> selected = new ArrayList<>();
         BitSet indexes = new BitSet();
         for (int shard = Math.max(0, worker); shard < shards.size(); shard += worker < 0 ? 1 : workerCount) {
@@ -123,12 +123,12 @@ final class BenchmarkIndex {
                 indexes.set(shard);
             }
         }
-        return IndexTask.create(selected, query, bound).withRouter(router, indexes);
+        return ScopedQuery.create(selected, query, bound).withRouter(router, indexes);
     }
 
-    private List<Hits> runTasks(List<IndexTask> tasks) throws IOException {
+    private List<Hits> runTasks(List<ScopedQuery> tasks) throws IOException {
         List<Hits> answers = new ArrayList<>();
-        for (SearchResult result : BatchSearch.run(tasks, this::measureRows)) {
+        for (SearchResult result : SharedScan.run(tasks, this::measureRows)) {
             counts.addCounts(result.counts());
             answers.add(Objects.requireNonNull(result.hits()));
         }

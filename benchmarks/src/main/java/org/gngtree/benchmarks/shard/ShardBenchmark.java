@@ -16,10 +16,10 @@ import org.gngtree.core.data.RowSource;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.local.LocalBuilder;
-import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.FullScan;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.SharedScan;
 import org.gngtree.formats.Distribution;
 import org.gngtree.formats.RowGenerator;
 import org.gngtree.formats.VectorFiles;
@@ -83,7 +83,7 @@ public final class ShardBenchmark implements Callable<Integer> {
         RowGenerator generator = RowGenerator.create(Distribution.parse(distribution), 1, rowCount, DIMENSION, false);
         RowSource input = files.isEmpty() ? generator : VectorFiles.open(files.subList(0, 1));
         long warmUpStart = System.nanoTime();
-        BatchSearch.warmUp();
+        SharedScan.warmUp();
         System.out.printf(
                 "%s, %d rows, warm-up %.2f s%n",
                 Kernels.getName(), input.getRowCount(), (System.nanoTime() - warmUpStart) / 1e9);

@@ -8,7 +8,7 @@ import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
-import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;

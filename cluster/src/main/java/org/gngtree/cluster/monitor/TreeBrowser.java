@@ -16,7 +16,7 @@ import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
-import org.gngtree.cluster.query.ShardCache;
+import org.gngtree.cluster.query.cache.ShardCache;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;

@@ -54,7 +54,7 @@ public final class CatalogReader {
     }
 
     /** Returns what {@link #lookUp} would return if that does not block. */
-    <T> Optional<T> tryLookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
+    public <T> Optional<T> tryLookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
         boolean isUsable = node.catalogClient().isSynchronized()
                 && !wasPaused()
                 && update.isDone()

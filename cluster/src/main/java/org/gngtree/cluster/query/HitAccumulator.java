@@ -10,12 +10,12 @@ import org.gngtree.core.search.Query;
  * Merges partial answers as they arrive, in memory proportional to the size of the final answer. The caller counts each part
  * in the request's memory before it adds it.
  */
-final class HitAccumulator {
+public final class HitAccumulator {
     /** An id and a distance. */
-    static final long BYTES_PER_HIT = Long.BYTES + Double.BYTES;
+    public static final long BYTES_PER_HIT = Long.BYTES + Double.BYTES;
 
     /** Selecting and sorting hits takes two heaps whose arrays double, and the result. */
-    static final long SORT_BYTES_PER_HIT = 88;
+    public static final long SORT_BYTES_PER_HIT = 88;
 
     private static final int EXTRA_PENDING_HIT_COUNT = 16_384;
 
@@ -24,13 +24,13 @@ final class HitAccumulator {
     private final List<Hits> parts = new ArrayList<>();
     private long pendingHitCount;
 
-    HitAccumulator(Query query, RequestMemory memory) {
+    public HitAccumulator(Query query, RequestMemory memory) {
         this.query = query;
         this.memory = memory;
     }
 
     /** Returns the memory that merging the answers to {@code queries} over {@code rowCount} rows is expected to take. */
-    static long estimateBytes(List<Query> queries, long rowCount) {
+    public static long estimateBytes(List<Query> queries, long rowCount) {
         long pendingHitCount = 0;
         long maxHitCount = 0;
         for (Query query : queries) {
@@ -42,7 +42,7 @@ final class HitAccumulator {
         return pendingHitCount * BYTES_PER_HIT + maxHitCount * SORT_BYTES_PER_HIT;
     }
 
-    synchronized void addHits(Hits hits) {
+    public synchronized void addHits(Hits hits) {
         if (hits.ids().length > 0) {
             parts.add(hits);
         }
@@ -52,7 +52,7 @@ final class HitAccumulator {
         }
     }
 
-    synchronized Hits getHits() {
+    public synchronized Hits getHits() {
         if (parts.size() != 1) {
             mergeParts();
         }
@@ -60,7 +60,7 @@ final class HitAccumulator {
     }
 
     /** Returns the size of the answer so far, without merging. */
-    synchronized int getHitCount() {
+    public synchronized int getHitCount() {
         return (int) Math.min(pendingHitCount, query.getMaxHitCount());
     }
 

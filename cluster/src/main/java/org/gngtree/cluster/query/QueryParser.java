@@ -60,7 +60,7 @@ public final class QueryParser {
     }
 
     /** Parses each request. An error names the position of the query if there are several. */
-    static List<Query> parseQueries(List<QueryRequest> requests) {
+    public static List<Query> parseQueries(List<QueryRequest> requests) {
         List<Query> queries = new ArrayList<>();
         long neighbourCount = 0;
         for (QueryRequest request : requests) {
@@ -78,13 +78,13 @@ public final class QueryParser {
     }
 
     /** Refuses {@code hitCount} hits for the {@code queryCount} queries of one request if they are too many. */
-    static void checkHitCount(long hitCount, int queryCount, long version) {
+    public static void checkHitCount(long hitCount, int queryCount, long version) {
         if (hitCount > Query.MAX_HIT_COUNT) {
             throw createHitCountError(queryCount, version);
         }
     }
 
-    static ApiException createHitCountError(int queryCount, long version) {
+    public static ApiException createHitCountError(int queryCount, long version) {
         String advice = queryCount > 1
                 ? "send fewer queries at once"
                 : "to page through them, repeat it with \"version\": " + version
@@ -96,7 +96,7 @@ public final class QueryParser {
     }
 
     /** Returns the queries of a batch, each with the version fields and the timeout of the batch. */
-    static List<QueryRequest> checkBatch(QueryBatchRequest batch) {
+    public static List<QueryRequest> checkBatch(QueryBatchRequest batch) {
         List<QueryRequest> queries = Arguments.checkPresent("queries", batch.queries());
         Arguments.checkRange("the length of 'queries'", queries.size(), 1, QueryBatchRequest.MAX_QUERY_COUNT);
         List<QueryRequest> checked = new ArrayList<>();

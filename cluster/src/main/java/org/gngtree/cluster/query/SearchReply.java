@@ -11,7 +11,7 @@ import org.gngtree.core.search.SearchResult;
  * @param workerNanos the time from the arrival of the request to the end of the search; from a relay, its workers' longest
  */
 public record SearchReply(List<SearchResult> results, long workerNanos) {
-    long countHits() {
+    public long countHits() {
         long hitCount = 0;
         for (SearchResult result : results) {
             Hits hits = result.hits();

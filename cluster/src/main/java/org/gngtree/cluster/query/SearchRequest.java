@@ -8,4 +8,4 @@ import org.gngtree.cluster.catalog.BuildKey;
  *
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  */
-record SearchRequest(BuildKey build, long timeoutNanos, List<ShardQuery> shardQueries) {}
+public record SearchRequest(BuildKey build, long timeoutNanos, List<ShardQuery> shardQueries) {}

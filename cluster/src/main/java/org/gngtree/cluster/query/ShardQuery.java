@@ -11,16 +11,16 @@ import org.gngtree.core.search.Query;
  * @param shards the shard indexes, which must not be modified
  * @param replicaIndex which replica of each shard is preferred, modulo the number of replicas
  */
-record ShardQuery(Query query, double bound, BitSet shards, int replicaIndex) {
+public record ShardQuery(Query query, double bound, BitSet shards, int replicaIndex) {
 
     private static final int OVERHEAD_BYTES = 256;
 
-    ShardQuery(Query query, double bound, BitSet shards) {
+    public ShardQuery(Query query, double bound, BitSet shards) {
         this(query, bound, shards, 0);
     }
 
     /** Returns an upper bound of the memory of {@code shardQueries} in a message, or after they are decoded. */
-    static long estimateBytes(List<ShardQuery> shardQueries) {
+    public static long estimateBytes(List<ShardQuery> shardQueries) {
         return shardQueries.isEmpty()
                 ? 0
                 : shardQueries.size()
@@ -30,11 +30,11 @@ record ShardQuery(Query query, double bound, BitSet shards, int replicaIndex) {
                                         * shardQueries.getFirst().query.getDimension());
     }
 
-    ShardQuery withShards(BitSet newShards) {
+    public ShardQuery withShards(BitSet newShards) {
         return new ShardQuery(query, bound, newShards, replicaIndex);
     }
 
-    ShardQuery withReplicaIndex(int newReplicaIndex) {
+    public ShardQuery withReplicaIndex(int newReplicaIndex) {
         return new ShardQuery(query, bound, shards, newReplicaIndex);
     }
 }

@@ -7,16 +7,16 @@ import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Scheduler;
 
 /** A clock that the test advances. Work runs on the calling thread, after an action that stands for its wait. */
-final class ManualScheduler implements Scheduler {
+public final class ManualScheduler implements Scheduler {
     private long nanoTime;
     private Runnable nextWait = () -> {};
 
-    void advanceTime(Duration duration) {
+    public void advanceTime(Duration duration) {
         nanoTime += duration.toNanos();
     }
 
     /** Runs {@code action} while the next unit of work waits for a thread. */
-    void delayNextWork(Runnable action) {
+    public void delayNextWork(Runnable action) {
         nextWait = action;
     }
 

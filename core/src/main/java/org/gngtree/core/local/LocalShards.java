@@ -15,13 +15,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import org.gngtree.core.rows.RowFile;
-import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.Hits;
-import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.search.RowStore;
+import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.ShardRouter;
+import org.gngtree.core.search.SharedScan;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
 
@@ -111,10 +111,10 @@ final class LocalShards implements Closeable {
             }
             return measurements;
         };
-        IndexTask task =
-                IndexTask.create(List.copyOf(indexes.values()), query, bound).withRouter(router, shards);
+        ScopedQuery task =
+                ScopedQuery.create(List.copyOf(indexes.values()), query, bound).withRouter(router, shards);
         return Objects.requireNonNull(
-                BatchSearch.run(List.of(task), store).getFirst().hits());
+                SharedScan.run(List.of(task), store).getFirst().hits());
     }
 
     private ShardIndex readIndex(int shard) throws IOException {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class CandidateSet {
     private static final int MIN_PRUNING_SIZE = 256;
 
-    private final IndexTask task;
+    private final ScopedQuery task;
     private final int capacity;
     private final HitCollector hits;
 
@@ -33,7 +33,7 @@ final class CandidateSet {
     private boolean isFirstRound = true;
 
     /** @param capacity the most candidates of one round; at least twice {@code k} */
-    CandidateSet(IndexTask task, int capacity) {
+    CandidateSet(ScopedQuery task, int capacity) {
         this.task = task;
         this.capacity = capacity;
         hits = new HitCollector(task.query(), task.bound());

@@ -3,7 +3,7 @@ package org.gngtree.core.search;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a {@link IndexTask}.
+ * The outcome of a {@link ScopedQuery}.
  *
  * @param hits null if the task was cancelled
  */

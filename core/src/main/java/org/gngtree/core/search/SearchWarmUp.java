@@ -53,12 +53,12 @@ final class SearchWarmUp {
             }
             List<ShardIndex> shards = List.of(ShardIndex.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID));
             for (int index = 0; index < BATCH_COUNT; index++) {
-                List<IndexTask> tasks = new ArrayList<>();
+                List<ScopedQuery> tasks = new ArrayList<>();
                 while (tasks.size() <= index % 3) {
                     Query query = Query.fromBytes(createQuery().toBytes());
-                    tasks.add(IndexTask.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
+                    tasks.add(ScopedQuery.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
                 }
-                BatchSearch.run(
+                SharedScan.run(
                         tasks,
                         requests -> requests.stream()
                                 .map(request -> measureRows(subtrees, request))

@@ -24,7 +24,7 @@ final class SubtreePass {
     }
 
     /** Adds a visit of this subtree. A task has at most one. */
-    void addVisit(TaskSearch search, SubtreeVisit visit) {
+    void addVisit(QueryScanState search, SubtreeVisit visit) {
         cursors.add(new Cursor(new VisitScanner(search, visit), null));
     }
 

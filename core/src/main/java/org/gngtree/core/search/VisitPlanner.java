@@ -22,7 +22,7 @@ final class VisitPlanner {
     private boolean isStarted;
     private boolean isExhausted;
 
-    VisitPlanner(IndexTask task) {
+    VisitPlanner(ScopedQuery task) {
         query = task.query();
         queue = VisitQueue.open(task);
     }

@@ -14,12 +14,12 @@ interface VisitQueue {
     @Nullable
     SubtreeVisit findNextVisit(double limit);
 
-    static VisitQueue open(IndexTask task) {
-        IndexTask.Route route = task.route();
+    static VisitQueue open(ScopedQuery task) {
+        ScopedQuery.Route route = task.route();
         return route == null ? rankByCentre(task) : descendUpperTree(task, route);
     }
 
-    private static VisitQueue descendUpperTree(IndexTask task, IndexTask.Route route) {
+    private static VisitQueue descendUpperTree(ScopedQuery task, ScopedQuery.Route route) {
         RouteCursor cursor = route.router().openCursor(task.query(), route.shardIndexes());
         int[] shardIndexes = route.shardIndexes().stream().toArray();
         return limit -> {
@@ -36,7 +36,7 @@ interface VisitQueue {
     }
 
     /** The lower bounds of regions are mostly near zero, so the distance to the centre is the better order. */
-    private static VisitQueue rankByCentre(IndexTask task) {
+    private static VisitQueue rankByCentre(ScopedQuery task) {
         record Entry(SubtreeVisit visit, double centreDistance) {}
         QueryShape shape = QueryShape.of(task.query());
         List<Entry> entries = new ArrayList<>();

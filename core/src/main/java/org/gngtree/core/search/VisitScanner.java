@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one task's pruning tests to the nodes and rows of one {@link SubtreeVisit}. Not thread-safe. */
 final class VisitScanner {
-    private final TaskSearch search;
+    private final QueryScanState search;
     private final QueryShape shape;
     private final CandidateSet candidates;
     private final SubtreeVisit visit;
@@ -22,7 +22,7 @@ final class VisitScanner {
     private final double lowerBound;
     private boolean isDeferred;
 
-    VisitScanner(TaskSearch search, SubtreeVisit visit) {
+    VisitScanner(QueryScanState search, SubtreeVisit visit) {
         this.search = search;
         this.visit = visit;
         shape = search.getShape();

@@ -105,12 +105,12 @@ class ExactSearchTest {
         BitSet allShards = new BitSet();
         allShards.set(0, search.shards.size());
         QueryGenerator generator = new QueryGenerator(random, kind, rows);
-        List<IndexTask> batch = new ArrayList<>();
+        List<ScopedQuery> batch = new ArrayList<>();
         List<Hits> expectedHits = new ArrayList<>();
         for (int trial = 0; trial < QUERY_COUNT && trial * rows.getRowCount() < MAX_SCANNED_ROW_COUNT; trial++) {
             Query query = generator.generateQuery();
             Query decoded = Query.fromBytes(query.toBytes());
-            batch.add(IndexTask.create(search.shards, decoded, Double.POSITIVE_INFINITY)
+            batch.add(ScopedQuery.create(search.shards, decoded, Double.POSITIVE_INFINITY)
                     .withRouter(router, allShards));
             expectedHits.add(IndependentScan.scanRows(rows, query));
             FullScan scan = new FullScan(decoded);
@@ -122,7 +122,7 @@ class ExactSearchTest {
                     .as("%s, query %d: %s", description, trial, query)
                     .containsOnly(expectedHits.getLast());
         }
-        assertThat(BatchSearch.run(batch, search))
+        assertThat(SharedScan.run(batch, search))
                 .as(description)
                 .extracting(SearchResult::hits)
                 .isEqualTo(expectedHits);
@@ -141,7 +141,7 @@ class ExactSearchTest {
             if (router.selectShards(query, bound).get(shard)) {
                 BitSet selection = new BitSet();
                 selection.set(shard);
-                Hits part = search.runTask(IndexTask.create(List.of(search.shards.get(shard)), query, bound)
+                Hits part = search.runTask(ScopedQuery.create(List.of(search.shards.get(shard)), query, bound)
                         .withRouter(router, selection));
                 hits = Hits.merge(query, List.of(hits, Hits.fromBytes(part.toBytes())));
             }

@@ -66,7 +66,7 @@ class SearchPruningTest {
         Query nearest = new Query.Knn(vector, 1);
         TestSearch search = new TestSearch(rows, index.subtrees());
         ShardIndex first = search.shards.get(router.selectSeedShards(nearest).nextSetBit(0));
-        assertThat(search.runTask(IndexTask.create(List.of(first), nearest, Double.POSITIVE_INFINITY))
+        assertThat(search.runTask(ScopedQuery.create(List.of(first), nearest, Double.POSITIVE_INFINITY))
                         .ids())
                 .containsExactly(0);
         assertThat(router.selectShards(Query.Radius.fromRadius(vector, 0.5, -1, 10), 0).stream())
@@ -122,9 +122,9 @@ class SearchPruningTest {
         TestSearch search = TestSearch.buildIndex(rows, 100, 2000);
         Query query = Query.Radius.fromRadius(new float[DIMENSION], 1000, -1, Query.MAX_HIT_COUNT);
 
-        List<SearchResult> results = BatchSearch.run(
+        List<SearchResult> results = SharedScan.run(
                 List.of(
-                        new IndexTask(search.shards, query, 0, counts -> counts.getComparedRowCount() > 500),
+                        new ScopedQuery(search.shards, query, 0, counts -> counts.getComparedRowCount() > 500),
                         search.createTask(query)),
                 search);
 

@@ -44,19 +44,19 @@ final class TestSearch implements RowStore {
     }
 
     /** Returns a task on all shards, without a router or a bound. */
-    IndexTask createTask(Query query) {
-        return IndexTask.create(shards, query, Double.POSITIVE_INFINITY);
+    ScopedQuery createTask(Query query) {
+        return ScopedQuery.create(shards, query, Double.POSITIVE_INFINITY);
     }
 
-    Hits runTask(IndexTask task) throws IOException {
+    Hits runTask(ScopedQuery task) throws IOException {
         return Objects.requireNonNull(
-                BatchSearch.run(List.of(task), this).getFirst().hits());
+                SharedScan.run(List.of(task), this).getFirst().hits());
     }
 
     /** Checks the answer to {@code query}, and leaves only its rounds in {@link #roundRowCounts}. */
     SearchCounts checkQuery(Query query) throws IOException {
         roundRowCounts.clear();
-        SearchResult result = BatchSearch.run(List.of(createTask(query)), this).getFirst();
+        SearchResult result = SharedScan.run(List.of(createTask(query)), this).getFirst();
         assertThat(result.hits()).isEqualTo(IndependentScan.scanRows(rows, query));
         assertThat(result.counts().getFilteredRowCount())
                 .isBetween(result.counts().getComparedRowCount(), (long) rows.getRowCount());

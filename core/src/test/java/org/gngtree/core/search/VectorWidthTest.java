@@ -68,7 +68,7 @@ class VectorWidthTest {
 
     /** Runs in the forked JVM, after a warm-up so that compiled kernels are tested. Prints the digest of all files last. */
     public static void main(String[] arguments) throws Exception {
-        BatchSearch.warmUp();
+        SharedScan.warmUp();
         SplittableRandom random = new SplittableRandom(1);
         MessageDigest digest = MessageDigest.getInstance("SHA-256");
         for (InputKind kind : InputKind.values()) {

@@ -18,13 +18,13 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
-import org.gngtree.core.search.BatchSearch;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.IndependentScan;
-import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.search.RowStore;
+import org.gngtree.core.search.ScopedQuery;
+import org.gngtree.core.search.SharedScan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,9 +141,9 @@ class ShardCorruptionTest {
             return measurements;
         };
         for (int query = 0; query < queries.size(); query++) {
-            IndexTask task = IndexTask.create(List.of(shard), queries.get(query), Double.POSITIVE_INFINITY);
+            ScopedQuery task = ScopedQuery.create(List.of(shard), queries.get(query), Double.POSITIVE_INFINITY);
             try {
-                assertThat(BatchSearch.run(List.of(task), store).getFirst().hits())
+                assertThat(SharedScan.run(List.of(task), store).getFirst().hits())
                         .isEqualTo(expectedHits.get(query));
             } catch (CorruptDataException exception) {
                 assertThat(exception.getMessage()).isNotBlank();

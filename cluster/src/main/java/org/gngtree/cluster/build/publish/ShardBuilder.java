@@ -15,7 +15,7 @@ import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
-import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;

@@ -13,7 +13,7 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.query.VersionLoader;
+import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.InputChecksum;

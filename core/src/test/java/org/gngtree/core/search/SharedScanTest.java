@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the rounds and the measured rows of searches whose answers equal an independent scan. */
-class BatchSearchTest {
+class SharedScanTest {
     private static final int ROW_COUNT = 60_000;
     private static final int DIMENSION = 32;
 
@@ -121,7 +121,7 @@ class BatchSearchTest {
                 .toList();
         int taskCount = 32;
 
-        List<SearchResult> results = BatchSearch.run(
+        List<SearchResult> results = SharedScan.run(
                 IntStream.range(0, taskCount)
                         .mapToObj(index -> search.createTask(queries.get(index % 2)))
                         .toList(),
@@ -131,7 +131,7 @@ class BatchSearchTest {
             assertThat(results.get(index).hits()).isEqualTo(expectedHits.get(index % 2));
             assertThat(results.get(index).counts().getReadRowCount()).isEqualTo(ROW_COUNT);
         }
-        int maxRowCount = taskCount * BatchSearch.getMaxCandidateCount(queries.getFirst(), taskCount);
+        int maxRowCount = taskCount * SharedScan.getMaxCandidateCount(queries.getFirst(), taskCount);
         assertThat(search.roundRowCounts).hasSizeGreaterThan(10).allMatch(rowCount -> rowCount <= maxRowCount);
     }
 
@@ -143,7 +143,7 @@ class BatchSearchTest {
         long totalCount = 0;
         for (IndexNode leaf : shard.getSubtrees().getFirst().getRoot().listLeaves()) {
             long count = Arrays.stream(shard.getIds(leaf.firstRow(), leaf.rowCount()))
-                    .filter(BatchSearchTest::isNearDuplicate)
+                    .filter(SharedScanTest::isNearDuplicate)
                     .count();
             totalCount += 2 * count < leaf.rowCount() ? count : 0;
         }

@@ -1,9 +1,11 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import java.util.BitSet;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Explanation;
+import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +11,11 @@ import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.RecentCatalogs;
-import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.SearchMethods;
+import org.gngtree.cluster.query.SearchReply;
+import org.gngtree.cluster.query.SearchRequest;
+import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
@@ -23,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The inner level of the fan-out tree: runs another node's shard queries on the workers, and merges their results. */
 final class SearchRelay {
-    static final RpcMethod<SearchRequest, SearchReply> RELAY =
-            SearchService.defineSearch("query.relay", RpcMethod.Purpose.QUERY);
-
     private static final QueryPlan DIRECT_PLAN = new QueryPlan(QueryPlan.FanOut.DIRECT, null);
 
     private final NodeContext node;
@@ -40,14 +41,14 @@ final class SearchRelay {
     }
 
     void registerHandler() {
-        node.rpc().registerHandler(RELAY, this::relayRequest);
+        node.rpc().registerHandler(SearchMethods.RELAY, this::relayRequest);
     }
 
     private SearchReply relayRequest(SearchRequest request) {
         try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
             memory.addBytes(ShardQuery.estimateBytes(request.shardQueries()));
             SearchReply reply = runQueries(request, memory);
-            node.rpc().awaitSendQueues(RELAY.purpose());
+            node.rpc().awaitSendQueues(SearchMethods.RELAY.purpose());
             return reply;
         }
     }
@@ -56,7 +57,7 @@ final class SearchRelay {
         connectionWarmer.recordUse();
         List<MergedResult> merged = new ArrayList<>();
         for (ShardQuery shardQuery : request.shardQueries()) {
-            merged.add(new MergedResult(shardQuery.query(), SearchService.getRowLimit(request), memory));
+            merged.add(new MergedResult(shardQuery.query(), SearchMethods.getRowLimit(request), memory));
         }
         try (Deadline deadline =
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {

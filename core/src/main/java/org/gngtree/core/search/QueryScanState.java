@@ -6,9 +6,9 @@ import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one task of a {@link BatchSearch}. Not thread-safe. */
-final class TaskSearch {
-    private final IndexTask task;
+/** The state of one task of a {@link SharedScan}. Not thread-safe. */
+final class QueryScanState {
+    private final ScopedQuery task;
     private final QueryShape shape;
     private final CandidateSet candidates;
     private final VisitPlanner planner;
@@ -16,7 +16,7 @@ final class TaskSearch {
     private final SearchCounts counts = new SearchCounts();
     private boolean isCancelled;
 
-    TaskSearch(IndexTask task, int maxCandidateCount) {
+    QueryScanState(ScopedQuery task, int maxCandidateCount) {
         for (ShardIndex shard : task.shards()) {
             task.query().checkDimension(shard.getDimension());
         }

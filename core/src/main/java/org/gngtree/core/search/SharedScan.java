@@ -14,7 +14,7 @@ import org.gngtree.core.shard.IndexSubtree;
  * <p>A range query normally takes one round and a kNN query two. A task with more candidates than {@link
  * #getMaxCandidateCount} pauses its scan until they are measured.
  */
-public final class BatchSearch {
+public final class SharedScan {
     /** The tasks of a batch share this many candidates per round, within the next two limits. */
     private static final int BATCH_CANDIDATE_COUNT = 131_072;
 
@@ -26,13 +26,13 @@ public final class BatchSearch {
 
     private static final int CANDIDATES_PER_KNN_HIT = 8;
 
-    private final List<TaskSearch> searches = new ArrayList<>();
+    private final List<QueryScanState> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
-    private final List<TaskSearch> requesters = new ArrayList<>();
+    private final List<QueryScanState> requesters = new ArrayList<>();
 
-    public BatchSearch(List<IndexTask> tasks) {
-        for (IndexTask task : tasks) {
-            searches.add(new TaskSearch(task, getMaxCandidateCount(task.query(), tasks.size())));
+    public SharedScan(List<ScopedQuery> tasks) {
+        for (ScopedQuery task : tasks) {
+            searches.add(new QueryScanState(task, getMaxCandidateCount(task.query(), tasks.size())));
         }
     }
 
@@ -45,8 +45,8 @@ public final class BatchSearch {
     }
 
     /** Returns one result per task. */
-    public static List<SearchResult> run(List<IndexTask> tasks, RowStore store) throws IOException {
-        BatchSearch search = new BatchSearch(tasks);
+    public static List<SearchResult> run(List<ScopedQuery> tasks, RowStore store) throws IOException {
+        SharedScan search = new SharedScan(tasks);
         for (List<RowRequest> round = search.findRowsToMeasure();
                 !round.isEmpty();
                 round = search.findRowsToMeasure()) {
@@ -70,7 +70,7 @@ public final class BatchSearch {
             for (List<SubtreePass> passes = planPasses(); !passes.isEmpty(); passes = planPasses()) {
                 passes.forEach(SubtreePass::scanSubtree);
             }
-            isPaused = searches.stream().anyMatch(TaskSearch::isPaused);
+            isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
             searches.forEach(this::addRequests);
         }
         return List.copyOf(requests);
@@ -91,10 +91,10 @@ public final class BatchSearch {
 
     /** Returns one result per task, once the search has finished. */
     public List<SearchResult> getResults() {
-        return searches.stream().map(TaskSearch::getResult).toList();
+        return searches.stream().map(QueryScanState::getResult).toList();
     }
 
-    private void addRequests(TaskSearch search) {
+    private void addRequests(QueryScanState search) {
         for (RowRequest request : search.takeRequests()) {
             requests.add(request);
             requesters.add(search);
@@ -103,7 +103,7 @@ public final class BatchSearch {
 
     private List<SubtreePass> planPasses() {
         Map<IndexSubtree, SubtreePass> passes = new LinkedHashMap<>();
-        for (TaskSearch search : searches) {
+        for (QueryScanState search : searches) {
             for (SubtreeVisit visit : search.planPass()) {
                 passes.computeIfAbsent(visit.subtree(), SubtreePass::new).addVisit(search, visit);
             }

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +19,12 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.label.LabelLookup;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.CatalogReader;
+import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.PinnedVersion;
+import org.gngtree.cluster.query.QueryParser;
+import org.gngtree.cluster.query.input.InputScan;
+import org.gngtree.cluster.query.input.RowFetcher;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
@@ -144,7 +150,7 @@ public final class QueryService {
                             () -> deadline.runWithDeadline(() -> manifests.getManifest(pinned.catalog(), build.id())));
             ShardQueryDispatcher dispatcher =
                     new ShardQueryDispatcher(node, routes, pinned.catalog(), build, deadline, memory);
-            List<QueryProgress> results = new IndexSearch(
+            List<QueryProgress> results = new DistributedSearch(
                             node.scheduler(),
                             deadline,
                             dispatcher,

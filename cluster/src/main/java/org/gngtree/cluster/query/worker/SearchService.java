@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.worker;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,18 +12,24 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.SearchMethods;
+import org.gngtree.cluster.query.SearchReply;
+import org.gngtree.cluster.query.SearchRequest;
+import org.gngtree.cluster.query.ShardQuery;
+import org.gngtree.cluster.query.cache.ShardCache;
+import org.gngtree.cluster.query.input.InputScan;
+import org.gngtree.cluster.query.input.RowFetcher;
 import org.gngtree.cluster.rows.RowServices;
 import org.gngtree.cluster.rows.ShardRows;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.SearchQueue;
-import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ManifestCache;
-import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
 import org.gngtree.core.shard.ShardIndex;
@@ -33,20 +39,6 @@ import org.gngtree.core.shard.ShardIndex;
  * without the virtual thread scheduler, which build transfers keep busy.
  */
 public final class SearchService {
-    static final RpcMethod<SearchRequest, SearchReply> SEARCH = defineSearch("query.search", RpcMethod.Purpose.QUERY);
-    static final RpcMethod<SearchRequest, SearchReply> SEARCH_LARGE =
-            defineSearch("query.search-large", RpcMethod.Purpose.LARGE_QUERY);
-
-    /** Like {@link #SEARCH_LARGE}, but cancels a shard query once it has as many hits as its limit, instead of seeking the smallest ids. */
-    static final RpcMethod<SearchRequest, SearchReply> SEARCH_TO_LIMIT =
-            defineSearch("query.search-to-limit", RpcMethod.Purpose.LARGE_QUERY);
-
-    /** A range query that compares more rows than this on one worker is large, which also bounds the reply. */
-    private static final int MAX_COMPARED_ROW_COUNT = 16_384;
-
-    /** The queries of a batch share four times that limit, down to this many rows each. */
-    private static final int MIN_COMPARED_ROW_LIMIT = 2048;
-
     /** A query with a small page compares few rows, but it can still decode many from the index. */
     private static final int MAX_READ_ROW_COUNT = 131_072;
 
@@ -80,42 +72,31 @@ public final class SearchService {
         interactiveQueue = new SearchQueue(
                 node.scheduler(),
                 Scheduler.WorkClass.QUERY,
-                ReplyAdmission.getMaxWait(SEARCH.purpose()),
+                ReplyAdmission.getMaxWait(SearchMethods.SEARCH.purpose()),
                 Integer.MAX_VALUE);
         batchQueue = new SearchQueue(
                 node.scheduler(),
                 Scheduler.WorkClass.QUERY,
-                ReplyAdmission.getMaxWait(SEARCH.purpose()),
+                ReplyAdmission.getMaxWait(SearchMethods.SEARCH.purpose()),
                 node.scheduler().getCoreCount() + EXTRA_BATCH_THREAD_COUNT);
         largeQueue = new SearchQueue(
                 node.scheduler(),
                 Scheduler.WorkClass.BACKGROUND,
-                ReplyAdmission.getMaxWait(SEARCH_LARGE.purpose()),
+                ReplyAdmission.getMaxWait(SearchMethods.SEARCH_LARGE.purpose()),
                 Integer.MAX_VALUE);
     }
 
     public void registerHandlers() {
-        registerSearch(SEARCH, SearchService::createSizeLimit);
-        registerSearch(SEARCH_LARGE, _ -> (_, _) -> false);
-        registerSearch(SEARCH_TO_LIMIT, _ -> (query, counts) -> counts.getHitCount() >= query.getMaxHitCount());
+        registerSearch(SearchMethods.SEARCH, SearchService::createSizeLimit);
+        registerSearch(SearchMethods.SEARCH_LARGE, _ -> (_, _) -> false);
+        registerSearch(
+                SearchMethods.SEARCH_TO_LIMIT, _ -> (query, counts) -> counts.getHitCount() >= query.getMaxHitCount());
         InputScan.registerHandler(node, store);
         RowFetcher.registerHandler(node, store);
     }
 
-    static RpcMethod<SearchRequest, SearchReply> defineSearch(String name, RpcMethod.Purpose purpose) {
-        return new RpcMethod<>(name, purpose, Deadline.MAX_TIMEOUT, SearchCodecs.REQUEST, SearchCodecs.REPLY);
-    }
-
-    /** Returns how many rows each range query of {@code request} may compare at the interactive priority. */
-    static int getRowLimit(SearchRequest request) {
-        return Math.clamp(
-                4L * MAX_COMPARED_ROW_COUNT / request.shardQueries().size(),
-                MIN_COMPARED_ROW_LIMIT,
-                MAX_COMPARED_ROW_COUNT);
-    }
-
     private static BiPredicate<Query, SearchCounts> createSizeLimit(SearchRequest request) {
-        int comparedRowLimit = getRowLimit(request);
+        int comparedRowLimit = SearchMethods.getRowLimit(request);
         return (_, counts) ->
                 counts.getComparedRowCount() > comparedRowLimit || counts.getReadRowCount() > MAX_READ_ROW_COUNT;
     }
@@ -148,12 +129,12 @@ public final class SearchService {
         return shards.startWithShards(names, open -> {
                     Map<Integer, ShardIndex> shardsByIndex = mapShards(allShards, open);
                     Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
-                    List<IndexTask> tasks = new ArrayList<>();
+                    List<ScopedQuery> tasks = new ArrayList<>();
                     for (ShardQuery shardQuery : request.shardQueries()) {
                         Predicate<SearchCounts> shouldCancel = shardQuery.query() instanceof Query.Knn
                                 ? isExpired
                                 : isExpired.or(counts -> isTooLarge.test(shardQuery.query(), counts));
-                        IndexTask task = new IndexTask(
+                        ScopedQuery task = new ScopedQuery(
                                 selectShards(shardQuery, shardsByIndex),
                                 shardQuery.query(),
                                 shardQuery.bound(),
@@ -192,20 +173,20 @@ public final class SearchService {
     }
 
     private CompletableFuture<List<SearchResult>> startWaves(
-            SearchRequest request, RpcMethod.Purpose purpose, ShardRows rows, List<IndexTask> tasks) {
+            SearchRequest request, RpcMethod.Purpose purpose, ShardRows rows, List<ScopedQuery> tasks) {
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
         SearchQueue queue = !isInteractive ? largeQueue : tasks.size() > 1 ? batchQueue : interactiveQueue;
         queue.checkAdmission();
         SearchWaves plan = SearchWaves.planWaves(
                 tasks,
                 new SearchWaves.Limits(
-                        isInteractive ? getRowLimit(request) : Integer.MAX_VALUE,
+                        isInteractive ? SearchMethods.getRowLimit(request) : Integer.MAX_VALUE,
                         getMaxSliceCount(),
                         node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT));
         return admission.startReply(purpose, plan.cost(), () -> {
             CompletableFuture<List<SearchResult>> results =
                     startSlices(plan.waves().getFirst(), queue, rows);
-            for (List<IndexTask> wave : plan.waves().subList(1, plan.waves().size())) {
+            for (List<ScopedQuery> wave : plan.waves().subList(1, plan.waves().size())) {
                 results = results.thenCompose(earlier ->
                         startSlices(wave, queue, rows).thenApply(later -> concatenateResults(earlier, later)));
             }
@@ -223,9 +204,9 @@ public final class SearchService {
 
     /** The future completes only after all slices that have started, because they use the open shards. */
     private CompletableFuture<List<SearchResult>> startSlices(
-            List<IndexTask> tasks, SearchQueue queue, ShardRows rows) {
+            List<ScopedQuery> tasks, SearchQueue queue, ShardRows rows) {
         CompletableFuture<List<SearchResult>> results = CompletableFuture.completedFuture(List.of());
-        for (List<IndexTask> slice : SearchWaves.splitWave(tasks, getMaxSliceCount())) {
+        for (List<ScopedQuery> slice : SearchWaves.splitWave(tasks, getMaxSliceCount())) {
             results = results.thenCombine(
                     new SearchSlice(node, queue, rows, slice).startSearch(), SearchService::concatenateResults);
         }

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.cache;
 
 import java.time.Duration;
 import java.util.ArrayList;

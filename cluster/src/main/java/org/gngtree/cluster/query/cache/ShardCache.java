@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.cache;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,7 +80,7 @@ public final class ShardCache {
     }
 
     /** Like {@link #useShards}, without blocking. The indexes stay resident until the future of {@code search} completes. */
-    <T> CompletableFuture<T> startWithShards(
+    public <T> CompletableFuture<T> startWithShards(
             List<String> names, Function<List<ShardIndex>, CompletableFuture<T>> search) {
         List<Entry> acquired = new ArrayList<>();
         for (String name : names) {

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import java.time.Duration;
 import java.util.ArrayDeque;

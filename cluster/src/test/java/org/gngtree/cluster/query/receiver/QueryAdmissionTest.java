@@ -1,12 +1,13 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.gngtree.cluster.query.QueryAdmission.MIN_REQUEST_LIMIT;
+import static org.gngtree.cluster.query.receiver.QueryAdmission.MIN_REQUEST_LIMIT;
 
 import java.time.Duration;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.query.ManualScheduler;
 import org.junit.jupiter.api.Test;
 
 /** Nested searches stand for concurrent requests. */

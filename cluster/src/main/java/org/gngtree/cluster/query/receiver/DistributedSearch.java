@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,6 +8,10 @@ import java.util.TreeMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryPlan;
+import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.QueryParser;
+import org.gngtree.cluster.query.SearchMethods;
+import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -26,7 +30,7 @@ import org.gngtree.core.search.ShardRouter;
  *   <li>A range query that workers cancelled as too large is repeated on those shards at the lowest priority.
  * </ol>
  */
-final class IndexSearch {
+final class DistributedSearch {
     /** The page of a large search is twice a worker's even share of the answer, plus this many hits. */
     private static final int EXTRA_PAGE_HIT_COUNT = 4096;
 
@@ -41,7 +45,7 @@ final class IndexSearch {
     private final RequestMemory memory;
     private final List<QueryProgress> queries = new ArrayList<>();
 
-    IndexSearch(
+    DistributedSearch(
             Scheduler scheduler,
             Deadline deadline,
             ShardQueryDispatcher dispatcher,
@@ -149,7 +153,7 @@ final class IndexSearch {
             quota = Math.min(limit, Math.max(2 * quota, share + share / 4 + 1));
             Query limited = query.getQuery().withPage(query.getQuery().getAfterId(), (int) quota);
             dispatcher.runLargeQueries(
-                    SearchService.SEARCH_TO_LIMIT,
+                    SearchMethods.SEARCH_TO_LIMIT,
                     List.of(new ShardQuery(limited, Double.POSITIVE_INFINITY, shards)),
                     part -> addPart(query, cancelIfFull(part)));
         }
@@ -183,7 +187,7 @@ final class IndexSearch {
     private List<ShardQuery> fetchPages(QueryProgress query, List<ShardQuery> shardQueries) {
         int limit = query.getQuery().getMaxHitCount();
         List<ShardQuery> nextShardQueries = new ArrayList<>();
-        dispatcher.runLargeQueries(SearchService.SEARCH_LARGE, shardQueries, part -> {
+        dispatcher.runLargeQueries(SearchMethods.SEARCH_LARGE, shardQueries, part -> {
             Hits page = part.result().hits();
             if (page == null) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());

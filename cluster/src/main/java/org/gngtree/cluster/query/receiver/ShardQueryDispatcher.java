@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.receiver;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,6 +18,11 @@ import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.SearchMethods;
+import org.gngtree.cluster.query.SearchReply;
+import org.gngtree.cluster.query.SearchRequest;
+import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -68,7 +73,7 @@ final class ShardQueryDispatcher {
         List<Target> targets = listTargets(shardQueries);
         if (!routes.usesRelays(catalog, plan)) {
             Scatter<Target, Reply> scatter = createInteractiveScatter(
-                    SearchService.SEARCH,
+                    SearchMethods.SEARCH,
                     routes.getWorkerLatencies(),
                     shardQueries,
                     this::orderReplicas,
@@ -87,7 +92,7 @@ final class ShardQueryDispatcher {
                     .add(target);
         }
         Scatter<Integer, Reply> scatter = createInteractiveScatter(
-                SearchRelay.RELAY,
+                SearchMethods.RELAY,
                 routes.getRelayLatencies(),
                 shardQueries,
                 groupIndex -> routes.orderRelays(groups.getRelays(groupIndex)),
@@ -100,7 +105,7 @@ final class ShardQueryDispatcher {
         runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), sink);
     }
 
-    /** Runs {@code shardQueries} with one of the low-priority methods of {@link SearchService}. */
+    /** Runs {@code shardQueries} with one of the low-priority methods of {@link SearchMethods}. */
     void runLargeQueries(
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries, Consumer<Part> sink) {
         Scatter<Target, Reply> scatter = new Scatter<>(

@@ -13,19 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param shouldCancel is tested before each segment and for each compared row
  * @param route null if only the subtrees' own regions exclude them
  */
-public record IndexTask(
+public record ScopedQuery(
         List<ShardIndex> shards,
         Query query,
         double bound,
         Predicate<SearchCounts> shouldCancel,
         @Nullable Route route) {
-    public IndexTask(List<ShardIndex> shards, Query query, double bound, Predicate<SearchCounts> shouldCancel) {
+    public ScopedQuery(List<ShardIndex> shards, Query query, double bound, Predicate<SearchCounts> shouldCancel) {
         this(shards, query, bound, shouldCancel, null);
     }
 
     /** Returns a task that is never cancelled. */
-    public static IndexTask create(List<ShardIndex> shards, Query query, double bound) {
-        return new IndexTask(shards, query, bound, _ -> false);
+    public static ScopedQuery create(List<ShardIndex> shards, Query query, double bound) {
+        return new ScopedQuery(shards, query, bound, _ -> false);
     }
 
     /**
@@ -33,12 +33,12 @@ public record IndexTask(
      *
      * @param shardIndexes the indexes of this task's shards in the manifest of {@code router}; the shards must be in that order
      */
-    public IndexTask withRouter(ShardRouter router, BitSet shardIndexes) {
+    public ScopedQuery withRouter(ShardRouter router, BitSet shardIndexes) {
         if (shardIndexes.cardinality() != shards.size()) {
             throw new IllegalArgumentException(
                     "got %d shard indexes, expected %d".formatted(shardIndexes.cardinality(), shards.size()));
         }
-        return new IndexTask(shards, query, bound, shouldCancel, new Route(router, shardIndexes));
+        return new ScopedQuery(shards, query, bound, shouldCancel, new Route(router, shardIndexes));
     }
 
     /** The parameters of {@link #withRouter}. */

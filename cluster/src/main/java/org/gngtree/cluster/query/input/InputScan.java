@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.input;
 
 import java.time.Duration;
 import java.util.List;
@@ -6,6 +6,9 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.PinnedVersion;
+import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -20,7 +23,7 @@ import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 
 /** The reference answers: one pass of the workers over the input of a version, for any number of queries. */
-final class InputScan {
+public final class InputScan {
     private static final RpcMethod<Request, Reply> SCAN = RpcMethod.define(
             "query.scan", RpcMethod.Purpose.LARGE_QUERY, RpcMethod.LONG_TIMEOUT, Request.class, Reply.class);
 
@@ -29,7 +32,7 @@ final class InputScan {
 
     private InputScan() {}
 
-    static void registerHandler(NodeContext node, BlobStore store) {
+    public static void registerHandler(NodeContext node, BlobStore store) {
         node.rpc().registerHandler(SCAN, request -> {
             try (RequestMemory memory = new RequestMemory(node.memory(), MemoryPool.MERGES)) {
                 Reply reply = scanChunks(node, store, request, memory);
@@ -40,7 +43,8 @@ final class InputScan {
     }
 
     /** Each query gets an equal share of the hit limit, which bounds the memory of the workers. */
-    static List<Hits> scanInput(NodeContext node, PinnedVersion pinned, List<Query> requested, RequestMemory memory) {
+    public static List<Hits> scanInput(
+            NodeContext node, PinnedVersion pinned, List<Query> requested, RequestMemory memory) {
         int hitShare = Query.MAX_HIT_COUNT / requested.size();
         List<Query> queries = requested.stream()
                 .map(query -> query instanceof Query.Knn

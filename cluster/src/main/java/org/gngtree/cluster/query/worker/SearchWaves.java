@@ -1,18 +1,19 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.rpc.ReplyAdmission;
-import org.gngtree.core.search.BatchSearch;
-import org.gngtree.core.search.IndexTask;
 import org.gngtree.core.search.Query;
+import org.gngtree.core.search.ScopedQuery;
+import org.gngtree.core.search.SharedScan;
 import org.gngtree.core.shard.ShardIndex;
 
 /**
  * The tasks of one search request in groups that run one after another, and their estimated memory. All tasks of a wave
  * hold their working memory at the same time, so waves keep it bounded however many shard queries a request has.
  */
-record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
+record SearchWaves(List<List<ScopedQuery>> waves, ReplyAdmission.Cost cost) {
     /** The lookup tables of a task. */
     private static final int BYTES_PER_DIMENSION = 64;
 
@@ -29,16 +30,16 @@ record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
     private static final int REPLY_COPY_COUNT = 3;
 
     /** Halves the waves until they fit {@code limits}, or have one task each. */
-    static SearchWaves planWaves(List<IndexTask> tasks, Limits limits) {
+    static SearchWaves planWaves(List<ScopedQuery> tasks, Limits limits) {
         for (int waveCount = 1; ; waveCount = Math.min(tasks.size(), 2 * waveCount)) {
-            List<List<IndexTask>> waves = splitEvenly(tasks, waveCount);
+            List<List<ScopedQuery>> waves = splitEvenly(tasks, waveCount);
             long waveBytes = 0;
-            for (List<IndexTask> wave : waves) {
+            for (List<ScopedQuery> wave : waves) {
                 waveBytes = Math.max(waveBytes, estimateWaveBytes(wave, limits));
             }
             if (waveBytes <= limits.maxWaveBytes || waveCount == tasks.size()) {
                 long replyBytes = 0;
-                for (IndexTask task : tasks) {
+                for (ScopedQuery task : tasks) {
                     replyBytes += countMaxHits(task, limits) * HitAccumulator.BYTES_PER_HIT;
                 }
                 long peakBytes = Math.max(replyBytes + waveBytes, REPLY_COPY_COUNT * replyBytes);
@@ -48,24 +49,24 @@ record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
     }
 
     /** Divides {@code wave} into the slices that run at the same time. */
-    static List<List<IndexTask>> splitWave(List<IndexTask> wave, int maxSliceCount) {
+    static List<List<ScopedQuery>> splitWave(List<ScopedQuery> wave, int maxSliceCount) {
         return splitEvenly(wave, Math.clamp(wave.size() / MIN_SLICE_QUERY_COUNT, 1, maxSliceCount));
     }
 
-    private static List<List<IndexTask>> splitEvenly(List<IndexTask> tasks, int partCount) {
-        List<List<IndexTask>> parts = new ArrayList<>();
+    private static List<List<ScopedQuery>> splitEvenly(List<ScopedQuery> tasks, int partCount) {
+        List<List<ScopedQuery>> parts = new ArrayList<>();
         for (int index = 0; index < partCount; index++) {
             parts.add(tasks.subList(index * tasks.size() / partCount, (index + 1) * tasks.size() / partCount));
         }
         return parts;
     }
 
-    private static long estimateWaveBytes(List<IndexTask> wave, Limits limits) {
+    private static long estimateWaveBytes(List<ScopedQuery> wave, Limits limits) {
         long byteCount = 0;
-        for (List<IndexTask> slice : splitWave(wave, limits.maxSliceCount)) {
-            for (IndexTask task : slice) {
+        for (List<ScopedQuery> slice : splitWave(wave, limits.maxSliceCount)) {
+            for (ScopedQuery task : slice) {
                 long candidateCount =
-                        Math.min(countRows(task), BatchSearch.getMaxCandidateCount(task.query(), slice.size()));
+                        Math.min(countRows(task), SharedScan.getMaxCandidateCount(task.query(), slice.size()));
                 byteCount += FIXED_TASK_BYTES
                         + (long) BYTES_PER_DIMENSION * task.query().getDimension()
                         + candidateCount * BYTES_PER_CANDIDATE
@@ -75,12 +76,12 @@ record SearchWaves(List<List<IndexTask>> waves, ReplyAdmission.Cost cost) {
         return byteCount;
     }
 
-    private static long countMaxHits(IndexTask task, Limits limits) {
+    private static long countMaxHits(ScopedQuery task, Limits limits) {
         long hitCount = Math.min(task.query().getMaxHitCount(), countRows(task));
         return task.query() instanceof Query.Knn ? hitCount : Math.min(hitCount, limits.comparedRowLimit + 1L);
     }
 
-    private static long countRows(IndexTask task) {
+    private static long countRows(ScopedQuery task) {
         long rowCount = 0;
         for (ShardIndex shard : task.shards()) {
             rowCount += shard.getRowCount();

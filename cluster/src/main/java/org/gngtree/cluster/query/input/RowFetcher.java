@@ -1,4 +1,4 @@
-package org.gngtree.cluster.query;
+package org.gngtree.cluster.query.input;
 
 import java.util.List;
 import org.gngtree.api.ApiException;
@@ -7,6 +7,7 @@ import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.CatalogReader;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.rpc.WorkerLatencies;
@@ -17,23 +18,23 @@ import org.gngtree.core.shard.ChunkFile;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single rows by id from the chunks of a dataset, so a row is available before any version indexes it. */
-final class RowFetcher {
+public final class RowFetcher {
     private static final RpcMethod<RowRequest, StoredRow> READ_ROW = RpcMethod.define(
             "query.row", RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, RowRequest.class, StoredRow.class);
 
     private final NodeContext node;
     private final CatalogReader catalogReader;
 
-    RowFetcher(NodeContext node, CatalogReader catalogReader) {
+    public RowFetcher(NodeContext node, CatalogReader catalogReader) {
         this.node = node;
         this.catalogReader = catalogReader;
     }
 
-    static void registerHandler(NodeContext node, BlobStore store) {
+    public static void registerHandler(NodeContext node, BlobStore store) {
         node.rpc().registerHandler(READ_ROW, request -> readRow(store, request));
     }
 
-    StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration) {
+    public StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration) {
         RowLocation location =
                 catalogReader.lookUp(dataset, knownGeneration, catalog -> locateRow(catalog, dataset, id));
         Scatter<RowRequest, StoredRow> scatter = new Scatter<>(
