@@ -2,6 +2,7 @@ package org.gngtree.cluster.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -97,6 +98,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
             storage.markBootstrap();
         }
         storage.raiseTerm(poll.getMaxTerm());
+        storage.clearWitnesses();
         RatisMember started = new RatisMember(options, poll, stateMachine, poller::findMember, failureHandler);
         member = started;
         // Polls report the stored state until here, so no message may change the state earlier.
@@ -127,19 +129,38 @@ final class MemberStarter implements PeerPoller.LocalMember {
     @Override
     public void observePeer(PeerMessage message, boolean reconnected) {
         RatisMember started = member;
-        if (started == null) {
-            return;
-        }
-        if (Epochs.getEpoch(message.state().position().term())
-                > started.getGate().getEpoch()) {
-            failureHandler.accept(
-                    new IOException("a forced recovery has superseded the log of %s, as %s reports; restart it"
-                            .formatted(options.name(), message.sender().name())));
-        } else if (message.state().appliedRanges().stream().anyMatch(started.getHistory()::conflictsWith)) {
-            failureHandler.accept(new IOException(AppliedHistory.describeConflict(
-                    options.name(), message.sender().name())));
-        } else {
+        if (findContradiction(message).isPresent()) {
+            recordWitness(message);
+        } else if (started != null) {
             started.observePeer(message, reconnected);
         }
+    }
+
+    /** Stores the sender's name, and then stops a started member. */
+    private synchronized void recordWitness(PeerMessage message) {
+        // A concurrent start may have discarded the contradicted log.
+        findContradiction(message).ifPresent(contradiction -> {
+            try {
+                storage.addWitness(message.sender().name());
+                if (isStarted()) {
+                    failureHandler.accept(new IOException(contradiction));
+                }
+            } catch (IOException exception) {
+                failureHandler.accept(exception);
+            }
+        });
+    }
+
+    /** Returns why the state in {@code message} forbids continuing with this member's log. */
+    private Optional<String> findContradiction(PeerMessage message) {
+        MemberState state = getState();
+        String sender = message.sender().name();
+        if (Epochs.getEpoch(message.state().position().term()) > Epochs.getEpoch(state.term())) {
+            return Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"
+                    .formatted(options.name(), sender));
+        }
+        return state.conflictsWith(message.state())
+                ? Optional.of(AppliedHistory.describeConflict(options.name(), sender))
+                : Optional.empty();
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
  * @param voters the latest configuration in the log; empty if the log is empty
  * @param previousVoters the old configuration during a membership change, otherwise empty
  * @param appliedRanges the member's {@link AppliedHistory}
+ * @param witnesses the members that have reported a conflicting history or a later epoch since this member last joined
  */
 record MemberState(
         long term,
@@ -15,9 +16,14 @@ record MemberState(
         List<String> voters,
         List<String> previousVoters,
         Integrity integrity,
-        List<AppliedRange> appliedRanges) {
+        List<AppliedRange> appliedRanges,
+        List<String> witnesses) {
     MemberState withTerm(long newTerm) {
-        return new MemberState(newTerm, position, voters, previousVoters, integrity, appliedRanges);
+        return new MemberState(newTerm, position, voters, previousVoters, integrity, appliedRanges, witnesses);
+    }
+
+    MemberState withWitnesses(List<String> newWitnesses) {
+        return new MemberState(term, position, voters, previousVoters, integrity, appliedRanges, newWitnesses);
     }
 
     boolean conflictsWith(MemberState other) {

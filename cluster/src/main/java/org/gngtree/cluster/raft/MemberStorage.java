@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -70,7 +71,8 @@ final class MemberStorage {
                         voters,
                         listNames(scan.getConfiguration().getOldPeersList()),
                         integrity,
-                        AppliedHistory.readRanges(layout.getAppliedHistoryFile(), Epochs.getEpoch(term))));
+                        AppliedHistory.readRanges(layout.getAppliedHistoryFile(), Epochs.getEpoch(term)),
+                        readWitnesses(layout)));
         storage.retainFiles(scan);
         return storage;
     }
@@ -94,12 +96,36 @@ final class MemberStorage {
         DurableFiles.writeFile(layout.getBootstrapMarkerFile(), new byte[0]);
     }
 
+    /** Unlike the other methods, this one may be called while Ratis is running. */
+    void addWitness(String name) throws IOException {
+        if (!state.witnesses().contains(name)) {
+            List<String> names =
+                    Stream.concat(state.witnesses().stream(), Stream.of(name)).toList();
+            DurableFiles.writeFile(
+                    layout.getWitnessFile(), String.join("\n", names).getBytes(StandardCharsets.UTF_8));
+            state = state.withWitnesses(names);
+        }
+    }
+
+    void clearWitnesses() throws IOException {
+        if (Files.deleteIfExists(layout.getWitnessFile())) {
+            DurableFiles.syncPath(options.directory());
+        }
+        state = state.withWitnesses(List.of());
+    }
+
     /** Moves the log to the backup directory. */
     void discardLog() throws IOException {
         copyToBackup(layout);
         retainFiles(new StorageScan(null, List.of(), false));
         state = new MemberState(
-                state.term(), LogPosition.EMPTY, List.of(), List.of(), state.integrity(), state.appliedRanges());
+                state.term(),
+                LogPosition.EMPTY,
+                List.of(),
+                List.of(),
+                state.integrity(),
+                state.appliedRanges(),
+                state.witnesses());
     }
 
     /** Starts a new epoch whose first entry makes this member the only voter. The storage must be opened again. */
@@ -116,6 +142,7 @@ final class MemberStorage {
                                 RaftConfigurationProto.newBuilder().addPeers(voter.getRaftPeerProto()))
                         .build());
         Files.deleteIfExists(layout.getDamageMarkerFile());
+        clearWitnesses();
         RecoveryPermit.writePermit(layout);
     }
 
@@ -166,6 +193,13 @@ final class MemberStorage {
             return Integrity.BOOTSTRAPPING;
         }
         return hasPermit ? Integrity.VERIFIED : Integrity.UNVERIFIED;
+    }
+
+    private static List<String> readWitnesses(StorageLayout layout) throws IOException {
+        // Files.readAllLines would throw on a damaged file, and thus prevent a forced recovery.
+        byte[] bytes =
+                Files.exists(layout.getWitnessFile()) ? Files.readAllBytes(layout.getWitnessFile()) : new byte[0];
+        return new String(bytes, StandardCharsets.UTF_8).lines().toList();
     }
 
     /** Returns {@code logTerm} if the stored term is missing or implausible. The poll restores the actual term. */

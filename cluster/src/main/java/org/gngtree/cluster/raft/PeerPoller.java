@@ -49,7 +49,9 @@ final class PeerPoller {
                         .filter(member -> !member.name().equals(options.name()))
                         .map(member -> peers.sendMessage(member.transportAddress(), request)
                                 .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                                .thenAccept(reply -> states.put(member.name(), acceptReply(member, reply, minTerm)))
+                                .thenAcceptAsync(
+                                        reply -> states.put(member.name(), acceptReply(member, reply, minTerm)),
+                                        RatisMember.BACKGROUND)
                                 .exceptionally(error -> {
                                     LOGGER.debug("No state from {}: {}", member.name(), error.toString());
                                     connectedIncarnations.remove(member.name());
@@ -112,7 +114,7 @@ final class PeerPoller {
         /** Durably moves to {@code term}, unless the current term is as high, and casts no further vote in it. */
         void raiseTerm(long term) throws IOException;
 
-        /** Must not block. {@code reconnected} is true if the sender has just started or become reachable again. */
+        /** {@code reconnected} is true if the sender has just started or become reachable again. */
         void observePeer(PeerMessage message, boolean reconnected);
     }
 }

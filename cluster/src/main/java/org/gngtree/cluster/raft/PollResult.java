@@ -57,6 +57,7 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                             + FORCED_RECOVERY_STEP);
         }
         return findConflict()
+                .or(this::checkWitnesses)
                 .or(() -> checkVoters(getVoters()))
                 .or(() -> checkVoters(getBestState().previousVoters()));
     }
@@ -107,6 +108,17 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
                                 first.compareTo(second) < 0 && getState(first).conflictsWith(getState(second)))
                         .map(second -> AppliedHistory.describeConflict(first, second)))
                 .findFirst();
+    }
+
+    /** The absence of a witness resolves nothing: only its reply or a log of a later epoch does. */
+    private Optional<String> checkWitnesses() {
+        List<String> witnesses = states.values().stream()
+                .filter(state -> !isSuperseded(state))
+                .flatMap(state -> state.witnesses().stream())
+                .distinct()
+                .toList();
+        return checkReplies(witnesses, witnesses.size())
+                .map(obstacle -> witnesses + " reported a conflicting history or a forced recovery, so " + obstacle);
     }
 
     private Optional<String> checkVoters(List<String> voters) {

@@ -162,11 +162,8 @@ final class RatisMember implements Closeable {
                 empty ? List.of() : listNames(configuration.getCurrentPeers()),
                 empty ? List.of() : listNames(configuration.getPreviousPeers()),
                 integrity,
-                history.getRanges());
-    }
-
-    AppliedHistory getHistory() {
-        return history;
+                history.getRanges(),
+                List.of());
     }
 
     /** Makes the applied history durable, and deletes the marker files that no longer apply. */

@@ -45,6 +45,11 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("bootstrap");
     }
 
+    /** Lists {@link MemberState#witnesses}, one name per line. */
+    Path getWitnessFile() {
+        return groupDirectory.resolveSibling("witnesses");
+    }
+
     Path getRecoveryPermitFile() {
         return groupDirectory.resolveSibling("recovery-permit");
     }

@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -448,7 +449,11 @@ final class LoopbackGroup implements Closeable {
     private static void copyTree(Path source, Path target) throws IOException {
         FileUtils.deleteFully(target);
         for (Path path : DurableFiles.listTree(source)) {
-            Files.copy(path, target.resolve(source.relativize(path)));
+            try {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            } catch (NoSuchFileException _) {
+                // An idle member deletes its bootstrap marker up to a second after its first entry.
+            }
         }
     }
 

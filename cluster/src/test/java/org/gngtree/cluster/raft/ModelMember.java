@@ -97,7 +97,8 @@ final class ModelMember implements Cloneable {
                 IntStream.range(0, appliedCount)
                         .mapToObj(index -> AppliedRange.fromPosition(
                                 log.entries().get(index).term(), index))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     void appendKey(StringBuilder key, IntUnaryOperator renameMembers) {

@@ -41,7 +41,7 @@ class PollResultTest {
     @Test
     void changeToSoleVoterRequiresAllConfiguredMembers() {
         MemberState state = new MemberState(
-                1, new LogPosition(1, 5), List.of("a"), List.of("a", "b"), Integrity.UNVERIFIED, List.of());
+                1, new LogPosition(1, 5), List.of("a"), List.of("a", "b"), Integrity.UNVERIFIED, List.of(), List.of());
 
         assertThat(new PollResult(Map.of("a", state, "b", state), THREE)
                         .findObstacle()
@@ -54,7 +54,7 @@ class PollResultTest {
     @Test
     void termOfLaterEpochRequiresLogOfThatEpoch() {
         MemberState state = new MemberState(
-                1, new LogPosition(1, 5), List.of("a", "b"), List.of(), Integrity.UNVERIFIED, List.of());
+                1, new LogPosition(1, 5), List.of("a", "b"), List.of(), Integrity.UNVERIFIED, List.of(), List.of());
         PollResult poll = new PollResult(Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
 
         assertThat(poll.findObstacle().orElseThrow()).contains("latest forced recovery");
@@ -68,12 +68,25 @@ class PollResultTest {
                 .forEach(name -> states.put(
                         Character.toString(name),
                         new MemberState(
-                                1, new LogPosition(1, 5), voters, previousVoters, Integrity.VERIFIED, List.of())));
+                                1,
+                                new LogPosition(1, 5),
+                                voters,
+                                previousVoters,
+                                Integrity.VERIFIED,
+                                List.of(),
+                                List.of())));
         withoutLog
                 .chars()
                 .forEach(name -> states.put(
                         Character.toString(name),
-                        new MemberState(0, LogPosition.EMPTY, List.of(), List.of(), Integrity.UNVERIFIED, List.of())));
+                        new MemberState(
+                                0,
+                                LogPosition.EMPTY,
+                                List.of(),
+                                List.of(),
+                                Integrity.UNVERIFIED,
+                                List.of(),
+                                List.of())));
         return new PollResult(states, FIVE).isSufficient();
     }
 }

@@ -71,9 +71,7 @@ class StaleQuorumTest {
             group.startMembers(group.listIndexes());
             group.assertNoLeader();
 
-            group.stopMembers(group.listIndexes());
-            RatisLog.forceRecovery(group.createOptions(0));
-            group.acceptLoss(retainedIds);
+            recoverFirstMember(group, retainedIds);
             group.startGroup(1);
         }
     }
@@ -119,33 +117,84 @@ class StaleQuorumTest {
     @Test
     void intactMemberStopsGroupOfOldCopiesAndKeepsItsLog() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
-            group.startGroup(5);
-            int[] restored = group.listOthers(0);
-            for (int index : restored) {
-                group.saveDisk(index);
-            }
-            group.awaitConvergence();
-            List<Long> appliedIds = group.getStateMachine(0).getIds();
-            group.stopMembers(group.listIndexes());
-            for (int index : restored) {
-                group.restoreDisk(index);
-            }
-            group.startMembers(restored);
-            group.commitCommands(10);
+            List<Long> appliedIds = commitOnOldCopies(group);
+            exposeOldCopies(group);
 
-            group.startMembers(0);
+            recoverFirstMember(group, appliedIds);
+            group.startGroup(1);
+        }
+    }
+
+    /** A supervisor restarts the old copies while the operator has stopped the intact member for its recovery. */
+    @Test
+    void restartedOldCopiesRememberConflict() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            List<Long> appliedIds = commitOnOldCopies(group);
+            exposeOldCopies(group);
+            recoverFirstMember(group, appliedIds);
+
+            group.startMembers(group.listOthers(0));
+
+            assertOthersWaitForFirstMember(group);
+        }
+    }
+
+    /** Only member 1 meets the intact member. The three others would be a majority without its vote. */
+    @Test
+    void waitingOldCopiesRememberConflict() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            List<Long> appliedIds = commitOnOldCopies(group);
+            List<Long> conflictingIds =
+                    group.getStateMachine(group.awaitLeader()).getIds();
             LoopbackGroup.waitUntil(
-                    "the old copies stop",
-                    () -> IntStream.of(restored).filter(group::hasFailed).count() >= 3);
-            assertThat(group.getLog(0).isVoting()).isFalse();
-
-            group.stopMembers(group.listIndexes());
+                    "member 1 has applied the conflicting ids",
+                    () -> group.getStateMachine(1).getIds().containsAll(conflictingIds));
+            group.stopMembers(group.listOthers(0));
+            group.startMembers(0, 1);
+            group.assertNoLeader();
+            group.stopMembers(0);
             RatisLog.forceRecovery(group.createOptions(0));
             group.acceptLoss(appliedIds);
-            // The documented order: old copies that form a quorum first have to be restarted once more.
+
+            group.startMembers(2, 3, 4);
+
+            assertOthersWaitForFirstMember(group);
+        }
+    }
+
+    @Test
+    void restartedMembersRememberForcedRecovery() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            group.startGroup(5);
+            group.stopMembers(0);
+            RatisLog.forceRecovery(group.createOptions(0));
             group.startMembers(0);
-            group.commitCommands(1);
-            group.startMembers(restored);
+            LoopbackGroup.waitUntil(
+                    "the superseded members stop",
+                    () -> IntStream.of(group.listOthers(0)).allMatch(group::hasFailed));
+            group.stopMembers(group.listIndexes());
+
+            group.startMembers(group.listOthers(0));
+
+            assertOthersWaitForFirstMember(group);
+        }
+    }
+
+    /** After the conflict, a member restarts without the former witness again. */
+    @Test
+    void erasingIntactMemberResolvesConflict() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            List<Long> appliedIds = commitOnOldCopies(group);
+            group.acceptLoss(group.getStateMachine(group.awaitLeader()).getIds());
+            exposeOldCopies(group);
+            group.stopMembers(group.listIndexes());
+            group.eraseDisk(0);
+
+            group.startGroup(1);
+            assertThat(group.getStateMachine(0).getIds()).doesNotContain(appliedIds.getLast());
+
+            group.stopMembers(0, 1);
+            group.startMembers(1);
             group.awaitConvergence();
         }
     }
@@ -174,6 +223,44 @@ class StaleQuorumTest {
 
             group.startGroup(1);
         }
+    }
+
+    /** Runs all members but the first from old copies, and returns the ids that the stopped first member has applied. */
+    private static List<Long> commitOnOldCopies(LoopbackGroup group) throws IOException {
+        group.startGroup(5);
+        int[] restored = group.listOthers(0);
+        for (int index : restored) {
+            group.saveDisk(index);
+        }
+        group.awaitConvergence();
+        List<Long> appliedIds = group.getStateMachine(0).getIds();
+        group.stopMembers(group.listIndexes());
+        for (int index : restored) {
+            group.restoreDisk(index);
+        }
+        group.startMembers(restored);
+        group.commitCommands(10);
+        return appliedIds;
+    }
+
+    private static void exposeOldCopies(LoopbackGroup group) {
+        group.startMembers(0);
+        LoopbackGroup.waitUntil(
+                "the old copies stop",
+                () -> IntStream.of(group.listOthers(0)).filter(group::hasFailed).count() >= 3);
+        assertThat(group.getLog(0).isVoting()).isFalse();
+    }
+
+    private static void recoverFirstMember(LoopbackGroup group, List<Long> retainedIds) throws IOException {
+        group.stopMembers(group.listIndexes());
+        RatisLog.forceRecovery(group.createOptions(0));
+        group.acceptLoss(retainedIds);
+    }
+
+    private static void assertOthersWaitForFirstMember(LoopbackGroup group) {
+        group.assertNoLeader();
+        group.startMembers(0);
+        group.awaitConvergence();
     }
 
     private static void growAndRestoreFirstMember(LoopbackGroup group) throws IOException {
