@@ -235,3 +235,16 @@ With 40 endpoints, one worker killed and another paused for 10 s, the upload too
 and a kNN query for one row of each of the 320 chunks returned that row's id at distance 0.
 
 Not tried: replicating a chunk while it arrives, which would leave one transfer's latency, and routing in the Python client.
+
+## Silent losses in libraries and fallbacks
+
+The second independent check found five. A search for the same causes found the others.
+
+| Cause | Found by the check | Found by the search | Fix |
+|---|---|---|---|
+| An error taken for absence | `GZIPInputStream` ends the file at any `IOException` in a later member's header | The test for a table's log took an S3 outage for "no log" | Commons Compress, with the source's exceptions tagged so that an outage stays resumable. Only a denied permission counts as "no log" |
+| A guess from names | The table's root was sought only above directories like `city=oslo` | Iceberg's hashed directories; a symbolic link to a partition | Every ancestor of the real path is tested, at five S3 listings each |
+| Metadata read in part | 12-bit integers; `distance` as an array | Bit offsets, exponent biases, integer labels; the attribute on a group | Refused. Decoding was not worth code for forms that need h5py's low-level interface |
+| A lenient decoder | Java's UTF-32LE drops a leading U+FEFF | Invalid UTF-8 in Parquet became U+FFFD; trimming replaced a CSV label's inner no-break spaces | Exact, or refused |
+
+The gzip program ignores zeros after the last member. They are refused here, because a preallocated, half-written file looks the same.

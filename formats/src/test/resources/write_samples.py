@@ -139,3 +139,27 @@ with h5py.File("samples/angular.hdf5", "a") as angular_file:
 keyed = pd.DataFrame({"x": rows[:20, 0] / 4, "y": rows[:20, 1] / 4, "pk": rows[:20, 2]})
 keyed.to_parquet("samples/key-column.parquet")
 keyed.assign(pk=keyed.pk % 3).set_index("pk").to_parquet("samples/named-index.parquet")
+
+with h5py.File("samples/rare-types.hdf5", "w") as rare_file:
+    twelve_bits, shifted, biased = h5py.h5t.STD_I16LE.copy(), h5py.h5t.STD_I32LE.copy(), h5py.h5t.IEEE_F32LE.copy()
+    twelve_bits.set_precision(12)
+    shifted.set_precision(16)
+    shifted.set_offset(8)
+    biased.set_ebias(100)
+    for name, data_type, shape in [
+        ("twelve_bits", twelve_bits, (2, 1)),
+        ("shifted", shifted, (2, 1)),
+        ("biased", biased, (2, 1)),
+        ("shifted_labels", shifted, (2,)),
+    ]:
+        dataset_id = h5py.h5d.create(rare_file.id, name.encode(), data_type, h5py.h5s.create_simple(shape))
+        dataset_id.write(h5py.h5s.ALL, h5py.h5s.ALL, np.reshape([-1, 2], shape))
+    for name in "train", "array", "padded", "group/rows":
+        rare_file[name] = np.ones((2, 1), "f4")
+    rare_file["array"].attrs["distance"] = ["angular"]
+    rare_file["padded"].attrs["Distance"] = np.array([[b"angular "]])
+    rare_file["group"].attrs["distance"] = "angular"
+
+rare_labels = ["\ufeffa\u00a0b", "\U0001f600"]
+np.savez("samples/rare-labels.npz", rows[:2], little=np.array(rare_labels, "<U4"), big=np.array(rare_labels, ">U4"))
+write_parquet("rare-labels", {"vector": create_lists(rows[:2].tolist()), "name": rare_labels, "raw": [b"a", b"\xff"]})

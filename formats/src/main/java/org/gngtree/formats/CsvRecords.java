@@ -42,6 +42,13 @@ final class CsvRecords implements Closeable {
         return field.replace('\u00a0', ' ').strip();
     }
 
+    /** Like {@link #stripField}, but keeps the inner no-break spaces. */
+    static String stripLabel(String field) {
+        String stripped = stripField(field);
+        int start = field.replace('\u00a0', ' ').indexOf(stripped);
+        return field.substring(start, start + stripped.length());
+    }
+
     /** Returns whether a record starts with {@code #}, other than in an error value such as {@code #N/A}. */
     static boolean startsWithCommentMark(List<String> fields) {
         return fields.getFirst().startsWith("#") && !DecimalNumbers.isValue(fields.getFirst());

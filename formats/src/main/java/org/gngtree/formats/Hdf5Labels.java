@@ -26,6 +26,7 @@ final class Hdf5Labels {
             throw new InvalidVectorFileException(
                     location, "the label dataset '" + dataset.getName() + "' must have the shape (" + rowCount + ",)");
         }
+        Hdf5Numbers.checkBitLayout(location, dataset);
         // h5py declares all byte strings as ASCII, also those that hold UTF-8. jHDF would replace their other bytes.
         type = switch (dataset.getDataType()) {
             case FixedPoint integer -> integer;

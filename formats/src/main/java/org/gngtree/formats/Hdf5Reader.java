@@ -1,7 +1,7 @@
 package org.gngtree.formats;
 
 import io.jhdf.HdfFile;
-import io.jhdf.api.Attribute;
+import io.jhdf.Utils;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.Node;
 import io.jhdf.api.dataset.ChunkedDataset;
@@ -17,6 +17,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -59,8 +60,9 @@ final class Hdf5Reader implements RowReader {
         file = new HdfFile(channel, URI.create("file:/input"));
         matrix = selectMatrix(location, file, options);
         if (options.normalizes() == null) {
-            checkDistance(location, file);
-            checkDistance(location, matrix);
+            for (Node node = matrix; node != null; node = node.getParent()) {
+                checkDistance(location, node);
+            }
         }
         elementType = getElementType(location, matrix);
         byteOrder = ((OrderedDataType) matrix.getDataType()).getByteOrder();
@@ -207,13 +209,16 @@ final class Hdf5Reader implements RowReader {
 
     /** The files of ann-benchmarks name their metric in the attribute {@code distance}. */
     private static void checkDistance(String location, Node node) throws InvalidVectorFileException {
-        Attribute attribute = node.getAttribute("distance");
-        if (attribute != null
-                && attribute.getData() instanceof String distance
-                && NON_EUCLIDEAN_DISTANCE.matcher(distance).matches()) {
+        Optional<String> distance = node.getAttributes().values().stream()
+                .filter(attribute -> attribute.getName().equalsIgnoreCase("distance") && !attribute.isEmpty())
+                .flatMap(attribute -> Arrays.stream(Utils.flatten(attribute.getData())))
+                .map(value -> value.toString().strip())
+                .filter(NON_EUCLIDEAN_DISTANCE.asMatchPredicate())
+                .findFirst();
+        if (distance.isPresent()) {
             throw new InvalidVectorFileException(
                     location,
-                    "is marked distance=" + distance
+                    "is marked distance=" + distance.get()
                             + ", but searches use the Euclidean distance; pass --normalize to scale"
                             + " each row to length 1, which orders neighbours by angle, or --normalize=false to keep the rows");
         }
@@ -247,10 +252,9 @@ final class Hdf5Reader implements RowReader {
     }
 
     private static ElementType getElementType(String location, Dataset matrix) throws InvalidVectorFileException {
+        Hdf5Numbers.checkBitLayout(location, matrix);
         Optional<ElementType> elementType = switch (matrix.getDataType()) {
-            // The exponent distinguishes float16 from bfloat16.
-            case FloatingPoint type
-            when type.getSize() > 2 || type.getExponentSize() == 5 -> ElementType.findType('f', type.getSize());
+            case FloatingPoint type -> ElementType.findType('f', type.getSize());
             case FixedPoint type -> ElementType.findType(type.isSigned() ? 'i' : 'u', type.getSize());
             default -> Optional.empty();
         };

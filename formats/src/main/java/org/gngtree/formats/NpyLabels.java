@@ -11,6 +11,8 @@ import java.util.List;
 
 /** A one-dimensional NumPy array of integers, Unicode strings or UTF-8 byte strings. */
 final class NpyLabels {
+    private static final int BYTE_ORDER_MARK = 0xfeff;
+
     private final BinaryFile file;
     private final long dataOffset;
     private final NpyHeader.DataType type;
@@ -46,8 +48,13 @@ final class NpyLabels {
     private String decodeElement() throws CharacterCodingException {
         boolean isBigEndian = type.byteOrder().equals(ByteOrder.BIG_ENDIAN);
         return switch (type.kind()) {
-            case 'U' -> decodeString(isBigEndian ? StandardCharsets.UTF_32BE : StandardCharsets.UTF_32LE);
-            case 'S' -> decodeString(StandardCharsets.UTF_8);
+            case 'U' -> {
+                // The decoder consumes one byte order mark, which must not be the label's own first character.
+                ByteBuffer marked =
+                        ByteBuffer.allocate(Integer.BYTES + element.capacity()).order(type.byteOrder());
+                yield decodeString(marked.putInt(BYTE_ORDER_MARK).put(element).flip(), StandardCharsets.UTF_32);
+            }
+            case 'S' -> decodeString(element, StandardCharsets.UTF_8);
             default -> {
                 byte[] bytes = new byte[element.capacity()];
                 for (int index = 0; index < bytes.length; index++) {
@@ -59,8 +66,8 @@ final class NpyLabels {
     }
 
     /** NumPy pads strings with null characters. */
-    private String decodeString(Charset charset) throws CharacterCodingException {
-        String text = charset.newDecoder().decode(element).toString();
+    private static String decodeString(ByteBuffer bytes, Charset charset) throws CharacterCodingException {
+        String text = charset.newDecoder().decode(bytes).toString();
         int length = text.length();
         while (length > 0 && text.charAt(length - 1) == 0) {
             length--;

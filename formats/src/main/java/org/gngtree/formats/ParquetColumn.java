@@ -7,7 +7,8 @@ import dev.hardwood.reader.LayerKind;
 import dev.hardwood.schema.ColumnSchema;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
@@ -23,7 +24,7 @@ final class ParquetColumn implements AutoCloseable {
     private int @Nullable [] listOffsets;
     private IntPredicate isNull = _ -> false;
     private IntToDoubleFunction numbers = _ -> Double.NaN;
-    private String @Nullable [] strings;
+    private byte @Nullable [][] binaries;
 
     ParquetColumn(ColumnReader reader) {
         this.reader = reader;
@@ -72,12 +73,8 @@ final class ParquetColumn implements AutoCloseable {
                 listOffsets = reader.getLayerOffsets(layer);
             }
         }
-        if (schema.type() == PhysicalType.BYTE_ARRAY) {
-            strings = reader.getStrings();
-        } else if (schema.logicalType() instanceof LogicalType.UuidType) {
-            strings = Arrays.stream(reader.getBinaries())
-                    .map(bytes -> bytes == null ? "" : formatUuid(bytes))
-                    .toArray(String[]::new);
+        if (schema.type() == PhysicalType.BYTE_ARRAY || schema.logicalType() instanceof LogicalType.UuidType) {
+            binaries = reader.getBinaries();
         } else {
             numbers = getBatchNumbers();
         }
@@ -98,12 +95,15 @@ final class ParquetColumn implements AutoCloseable {
     }
 
     @Nullable
-    String readLabel() {
+    String readLabel() throws CharacterCodingException {
         if (isNull.test(recordIndex)) {
             return null;
         }
-        if (strings != null) {
-            return strings[recordIndex];
+        if (binaries != null) {
+            ByteBuffer bytes = ByteBuffer.wrap(binaries[recordIndex]);
+            return schema.type() == PhysicalType.BYTE_ARRAY
+                    ? StandardCharsets.UTF_8.newDecoder().decode(bytes).toString()
+                    : new UUID(bytes.getLong(), bytes.getLong()).toString();
         }
         if (schema.type() == PhysicalType.INT32) {
             return String.valueOf((long) numbers.applyAsDouble(recordIndex));
@@ -115,11 +115,6 @@ final class ParquetColumn implements AutoCloseable {
     @Override
     public void close() {
         reader.close();
-    }
-
-    private static String formatUuid(byte[] bytes) {
-        ByteBuffer halves = ByteBuffer.wrap(bytes);
-        return new UUID(halves.getLong(), halves.getLong()).toString();
     }
 
     private boolean isUnsigned() {

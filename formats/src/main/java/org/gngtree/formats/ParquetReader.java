@@ -5,6 +5,7 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.logging.Level;
@@ -81,7 +82,12 @@ final class ParquetReader extends RecordReader {
             }
         }
         if (labelColumn != null) {
-            String label = labelColumn.readLabel();
+            String label;
+            try {
+                label = labelColumn.readLabel();
+            } catch (CharacterCodingException exception) {
+                throw createRowError("has a label that is not valid UTF-8");
+            }
             if (label == null) {
                 throw createRowError("has null in the label column '" + labelColumn.getName() + "'");
             }

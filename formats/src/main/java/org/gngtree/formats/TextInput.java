@@ -1,12 +1,13 @@
 package org.gngtree.formats;
 
-import java.io.EOFException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.input.TaggedInputStream;
 import org.gngtree.formats.storage.InputFile;
 
 /** The bytes of a text file, which is compressed if its name ends with {@code .gz}. */
@@ -20,20 +21,22 @@ final class TextInput {
         if (!input.getLocation().toLowerCase(Locale.ROOT).endsWith(".gz")) {
             return stream;
         }
+        // The JDK's GZIPInputStream takes any failure to read a later member's header for the end of the file.
+        TaggedInputStream source = new TaggedInputStream(new BufferedInputStream(stream, GZIP_BUFFER_BYTES));
         try {
-            return new GZIPInputStream(stream, GZIP_BUFFER_BYTES) {
+            InputStream members = GzipCompressorInputStream.builder()
+                    .setInputStream(source)
+                    .setDecompressConcatenated(true)
+                    .get();
+            return new ProxyInputStream(members) {
                 @Override
-                public int read(byte[] bytes, int offset, int length) throws IOException {
-                    try {
-                        return super.read(bytes, offset, length);
-                    } catch (IOException exception) {
-                        throw translateFailure(input, exception);
-                    }
+                protected void handleIOException(IOException exception) throws IOException {
+                    throw translateFailure(input, source, exception);
                 }
             };
         } catch (IOException exception) {
             stream.close();
-            throw translateFailure(input, exception);
+            throw translateFailure(input, source, exception);
         }
     }
 
@@ -43,9 +46,9 @@ final class TextInput {
     }
 
     /** Separates invalid contents from a failure of the storage, after which an import can be resumed. */
-    private static IOException translateFailure(InputFile input, IOException exception) {
-        return exception instanceof ZipException || exception instanceof EOFException
-                ? new InvalidVectorFileException(input.getLocation(), "is truncated, damaged or not gzip: " + exception)
-                : exception;
+    private static InvalidVectorFileException translateFailure(
+            InputFile input, TaggedInputStream source, IOException exception) throws IOException {
+        source.throwIfCauseOf(exception);
+        return new InvalidVectorFileException(input.getLocation(), "is truncated, damaged or not gzip: " + exception);
     }
 }

@@ -1,16 +1,22 @@
 package org.gngtree.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.formats.storage.SourceException;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,18 +52,45 @@ class SourceFailureTest {
         assertThat(values).isEqualTo(SampleRows.readValues(SampleRows.getResource(name), ReadOptions.DEFAULT));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a.csv.gz", "a.jsonl.gz"})
+    void outageBetweenGzipMembersIsNotTheEndOfTheFile(String name, @TempDir Path directory) throws IOException {
+        Path file = directory.resolve(name);
+        GzipMembersTest.appendMember(file, "0.5,1.5");
+        long secondMemberOffset = Files.size(file);
+        GzipMembersTest.appendMember(file, "2.5,3.5");
+        InputFile input = interceptReads(LocalFile.describeFile(file), (channel, destination) -> {
+            if (channel.position() == secondMemberOffset) {
+                throw new SourceException("the endpoint did not reply");
+            }
+            destination.limit(destination.position() + 1);
+        });
+
+        assertThatThrownBy(() -> VectorFiles.open(List.of(input), ReadOptions.DEFAULT))
+                .isInstanceOf(SourceException.class);
+    }
+
     private static InputFile limitReads(InputFile file, int readCount) {
         AtomicInteger remainingCount = new AtomicInteger(readCount);
-        return createProxy(InputFile.class, (_, method, arguments) -> {
-            Object result = method.invoke(file, arguments);
-            return result instanceof SeekableByteChannel channel ? limitReads(channel, remainingCount) : result;
+        return interceptReads(file, (_, _) -> {
+            if (remainingCount.getAndDecrement() <= 0) {
+                throw new SourceException("the endpoint did not reply");
+            }
         });
     }
 
-    private static SeekableByteChannel limitReads(SeekableByteChannel channel, AtomicInteger remainingCount) {
+    private static InputFile interceptReads(InputFile file, IOBiConsumer<SeekableByteChannel, ByteBuffer> beforeRead) {
+        return createProxy(InputFile.class, (_, method, arguments) -> {
+            Object result = method.invoke(file, arguments);
+            return result instanceof SeekableByteChannel channel ? interceptReads(channel, beforeRead) : result;
+        });
+    }
+
+    private static SeekableByteChannel interceptReads(
+            SeekableByteChannel channel, IOBiConsumer<SeekableByteChannel, ByteBuffer> beforeRead) {
         return createProxy(SeekableByteChannel.class, (_, method, arguments) -> {
-            if (method.getName().equals("read") && remainingCount.getAndDecrement() <= 0) {
-                throw new SourceException("the endpoint did not reply");
+            if (method.getName().equals("read")) {
+                beforeRead.accept(channel, (ByteBuffer) arguments[0]);
             }
             return method.invoke(channel, arguments);
         });

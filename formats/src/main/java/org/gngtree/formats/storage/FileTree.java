@@ -15,5 +15,8 @@ interface FileTree {
      */
     List<String> listFiles(String directory, String namePrefix, int depth) throws IOException;
 
+    /** Returns the absolute locations of all directories above the file {@code location}, without symbolic links. */
+    List<String> listAncestors(String location) throws IOException;
+
     InputFile describeFile(String location) throws IOException;
 }

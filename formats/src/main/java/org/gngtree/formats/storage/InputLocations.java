@@ -134,7 +134,7 @@ public final class InputLocations {
         for (String path : paths) {
             files.add(tree.describeFile(directory + path));
         }
-        TableFormats.checkNotInTable(tree, files, paths);
+        TableFormats.checkNotInTable(tree, files);
         return files;
     }
 

@@ -35,6 +35,14 @@ final class LocalFileTree implements FileTree {
     }
 
     @Override
+    public List<String> listAncestors(String location) throws IOException {
+        Path parent = Path.of(location).resolveSibling(".").toRealPath();
+        return Stream.iterate(parent, Objects::nonNull, Path::getParent)
+                .map(directory -> directory + "/")
+                .toList();
+    }
+
+    @Override
     public InputFile describeFile(String location) throws IOException {
         return LocalFile.describeFile(Path.of(location));
     }

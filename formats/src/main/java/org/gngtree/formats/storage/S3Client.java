@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -136,6 +137,9 @@ final class S3Client {
                         return reply;
                     }
                     problem = S3Failures.describeReply(reply, access.region());
+                    if (reply.status() == HttpURLConnection.HTTP_FORBIDDEN) {
+                        throw new SourceException.AccessDenied(location + ": " + access.endpoint() + " " + problem);
+                    }
                     isRetryable = reply.status() >= 500 || reply.status() == TOO_MANY_REQUESTS;
                 } catch (ExecutionException | TimeoutException exception) {
                     problem = "did not reply: " + exception.getMessage();

@@ -38,6 +38,14 @@ final class S3FileTree implements FileTree {
     }
 
     @Override
+    public List<String> listAncestors(String location) {
+        return IntStream.range(S3Client.URL_PREFIX.length(), location.length())
+                .filter(index -> location.charAt(index) == '/')
+                .mapToObj(index -> location.substring(0, index + 1))
+                .toList();
+    }
+
+    @Override
     public InputFile describeFile(String location) throws IOException {
         S3Object object = listObjects(location).get(location);
         if (object == null) {

@@ -40,6 +40,7 @@ class FileSelectionTest {
     private final Map<String, String> objects = new ConcurrentSkipListMap<>();
     private final List<String> messages = new ArrayList<>();
     private volatile String permittedPrefix = "";
+    private volatile int refusalStatus = 403;
     private HttpServer server;
 
     @BeforeEach
@@ -87,6 +88,9 @@ class FileSelectionTest {
         "Delta Lake, _delta_log/00000000000000000000.json, day=1",
         "Iceberg, metadata/00001-9c12d441.metadata.json, data/day=1",
         "Hudi, .hoodie/hoodie.properties, day=1",
+        "Hudi, .hoodie/hoodie.properties, oslo",
+        "Hudi, .hoodie/hoodie.properties, 2026/01/08",
+        "Iceberg, metadata/v1.metadata.json, data/0101/0110",
         "Paimon, snapshot/snapshot-1, bucket-0",
         "Spark stream, _spark_metadata/0, day=1"
     })
@@ -99,6 +103,17 @@ class FileSelectionTest {
                     .hasMessageContainingAll(format, "name each current file");
         }
         assertThat(expandLocation(dataFile)).containsExactly(dataFile);
+    }
+
+    @Test
+    void neitherLinkNorFailedListingHidesTable() throws IOException {
+        createFiles("table/.hoodie/hoodie.properties", "table/city=oslo/a.parquet");
+        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("table/city=oslo"));
+        permittedPrefix = "table/city=oslo";
+        refusalStatus = 400;
+
+        assertThatThrownBy(() -> expandLocation(usesS3 ? "table/city=oslo" : "link"))
+                .hasMessageContaining(usesS3 ? "400" : "Hudi");
     }
 
     @Test
@@ -153,7 +168,7 @@ class FileSelectionTest {
                     : uri.getPath().substring("/bucket/".length());
             byte[] body = (isListing ? formatListing(key) : objects.get(key)).getBytes(UTF_8);
             exchange.getResponseHeaders().set("Connection", "close");
-            exchange.sendResponseHeaders(key.startsWith(permittedPrefix) ? 200 : 403, body.length);
+            exchange.sendResponseHeaders(key.startsWith(permittedPrefix) ? 200 : refusalStatus, body.length);
             exchange.getResponseBody().write(body);
         }
     }

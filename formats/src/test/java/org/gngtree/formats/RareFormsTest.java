@@ -1,0 +1,69 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unusual number types, attributes and labels are read exactly or refused. */
+class RareFormsTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"twelve_bits,", "shifted,", "biased,", "train, shifted_labels"})
+    void refusesHdf5NumbersWithCustomBitLayout(String matrix, String labels) {
+        assertThatThrownBy(() -> readHdf5(matrix, labels)).hasMessageContaining("custom precision or bit layout");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"array", "padded", "group/rows"})
+    void findsEveryFormOfTheDistanceAttribute(String matrix) {
+        assertThatThrownBy(() -> readHdf5(matrix, null)).hasMessageContainingAll("distance=angular", "--normalize");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rare-labels.npz, little", "rare-labels.npz, big", "rare-labels.parquet, name"})
+    void labelKeepsLeadingByteOrderMark(String name, String column) throws IOException {
+        assertThat(readLabels(SampleRows.getResource(name), column))
+                .containsExactly("\ufeffa\u00a0b", Character.toString(0x1f600));
+    }
+
+    @Test
+    void csvLabelKeepsInnerNoBreakSpace() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "name,x\n\u00a0 a\u00a0b\u00a0,0.5\n\u00a0,1.5\n");
+
+        assertThat(readLabels(file, "name")).containsExactly("a\u00a0b", "");
+    }
+
+    @Test
+    void refusesParquetLabelThatIsNotUtf8() {
+        assertThatThrownBy(() -> readLabels(SampleRows.getResource("rare-labels.parquet"), "raw"))
+                .hasMessageContainingAll("row 1 ", "not valid UTF-8");
+    }
+
+    private static void readHdf5(String matrix, String labels) throws IOException {
+        SampleRows.readValues(
+                SampleRows.getResource("rare-types.hdf5"),
+                new ReadOptions(List.of(matrix), List.of(), labels, null, null));
+    }
+
+    private static List<String> readLabels(Path path, String column) throws IOException {
+        VectorFile file = SampleRows.openFile(path, SampleRows.selectLabels(column))
+                .getFiles()
+                .getFirst();
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            return new FileChunks(0, file.rowCount(), 100)
+                    .readChunk(cursor, 0, 100)
+                    .labels();
+        }
+    }
+}
