@@ -35,6 +35,22 @@ At first, two different digests decided that files differ. The independent check
 gzip, as log rotation does: every file was appended again, and a removed one returned. Rows are now compared whenever no
 digest matches, which also covers changed line ends and converted formats.
 
+## Changed files
+
+A changed file used to be appended beside its earlier rows, with a message and exit status 0. The independent check imported
+a half-copied CSV file of 600 rows, and again at 1,000 rows, and got 1,600. Nobody reads the messages of a nightly job.
+
+| Option | Result |
+|---|---|
+| Append only the new rows | Right for a log. But a half-copied file usually ends inside a number, so its last stored row is wrong, and one file would become several, which no later comparison or `remove-file` treats as one. Not built |
+| Replace the earlier file | Right for a corrected file, but deletes yesterday's rows if `latest.csv` is overwritten daily. Not built |
+| **Refuse, and name both remedies** | Chosen. It also holds back the command's other files until someone decides |
+
+The path alone misses a file that grew and was then rotated or compressed. The catalog has one checksum per chunk, so the
+command compares the start of each new file with the first chunk of every stored one. That costs one more parse of at most
+32 MiB of rows per new file. The commit repeats the check of the name, because two commands can overlap; a flag in the
+command lets older log entries replay to the same state.
+
 ## Removals
 
 The catalog keeps the name and fingerprint of a removed file, and its checksums. A flag in the

@@ -101,9 +101,38 @@ class ImportIT {
         assertThat(importRows("nightly", first)).isEqualTo(220);
         assertThat(importRows("nightly", first)).isEqualTo(320);
         generateFile(first, 3);
+        runApiCommand("dataset", "import", "nightly", nightly, "--skip-imported")
+                .assertFailure("1.fbin", "remove-file");
+        assertThat(importRows("nightly", first)).isEqualTo(323);
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(323);
         runApiCommand("dataset", "delete", "nightly").assertSuccess();
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(23);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipImportedRefusesOtherVersionsOfAFileUntilItIsRemoved(boolean onWorkers) throws IOException {
+        String dataset = "grown-" + onWorkers;
+        Object[] command = {"dataset", "import", dataset, "--skip-imported", "--on-workers=" + onWorkers};
+        List<String> rows =
+                IntStream.range(0, 1000).mapToObj(row -> row + ".5,0.25").toList();
+        Path file = Files.write(shared.resolve(dataset + ".csv"), rows.subList(0, 600));
+        Path renamed = Files.copy(file, shared.resolve(dataset + "-renamed.csv"));
+        runApiCommand(joinArguments(command, file)).assertSuccess();
+        String advice = "dataset remove-file " + dataset + " --id 1";
+
+        runApiCommand(joinArguments(command, renamed, "--header=true")).assertFailure("same bytes", advice);
+        runApiCommand(joinArguments(command, Files.write(renamed, rows))).assertFailure("first 600 rows", advice);
+        for (List<String> contents : List.of(rows.subList(0, 300), rows.subList(1, 601), rows)) {
+            runApiCommand(joinArguments(command, Files.write(file, contents))).assertFailure("same path", advice);
+        }
+
+        runApiCommand("dataset", "remove-file", dataset, "--id", 1).assertSuccess();
+        assertThat(runApiCommand(joinArguments(command, file))
+                        .parseJson()
+                        .get("row_count")
+                        .asLong())
+                .isEqualTo(1000);
     }
 
     @ParameterizedTest
@@ -373,7 +402,8 @@ class ImportIT {
     }
 
     private static long importLastRow(String row) throws IOException {
-        Path file = Files.writeString(directory.resolve("uploaded.csv"), "name,x\na,0.0\nb,0.0\n" + row + "\n");
+        Path file =
+                Files.writeString(directory.resolve("uploaded-" + row + ".csv"), "name,x\na,0.0\nb,0.0\n" + row + "\n");
         return importRows("uploaded", file, "--label-column=name", "--skip-imported");
     }
 

@@ -78,12 +78,20 @@ public final class FileImport {
             return appendFiles(files, new FileFingerprints(client, settings, inputs));
         }
         FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs);
-        FileSelection selection =
-                new FileSelection(settings.dataset(), inputs, options, fingerprints, listIdentities(existing));
+        List<FileIdentity> identities = listIdentities(existing);
+        FileSelection selection = new FileSelection(settings.dataset(), inputs, options, fingerprints, identities);
         checkFileCount(selection.getNewFiles().size());
-        Result result = selection.getNewFiles().isEmpty() && existing.isPresent()
-                ? new Result(existing.get(), null)
-                : appendFiles(concatenateFiles(inputs, selection.getNewFiles(), existing), fingerprints);
+        Result result;
+        if (selection.getNewFiles().isEmpty() && existing.isPresent()) {
+            result = new Result(existing.get(), null);
+        } else {
+            VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
+            ChangedFileCheck check = new ChangedFileCheck(settings.dataset(), identities, fingerprints);
+            for (VectorFile file : files.getFiles()) {
+                check.checkFile(file);
+            }
+            result = appendFiles(files, fingerprints);
+        }
         selection.getMessages().forEach(console::printMessage);
         return result;
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.ReadOptions;
@@ -73,16 +74,14 @@ final class FileSelection {
     }
 
     private void recordModifications(List<FileIdentity> identities) {
-        Map<String, Boolean> isRemovedByName = identities.stream()
-                .collect(Collectors.toMap(FileIdentity::name, FileIdentity::removed, Boolean::logicalAnd));
+        Set<String> removedNames = identities.stream()
+                .filter(FileIdentity::removed)
+                .map(FileIdentity::name)
+                .collect(Collectors.toSet());
         for (VectorFile file : newFiles) {
-            Boolean isRemoved = isRemovedByName.get(file.input().getAbsoluteLocation());
-            if (isRemoved != null) {
-                messages.add(
-                        file.input().getLocation()
-                                + (isRemoved
-                                        ? " was modified since its removal; the dataset now holds its new contents"
-                                        : " was modified, or read with other options, since its last import; the dataset now holds the rows of both imports"));
+            if (removedNames.contains(file.input().getAbsoluteLocation())) {
+                messages.add(file.input().getLocation()
+                        + " was modified since its removal; the dataset now holds its new contents");
             }
         }
     }

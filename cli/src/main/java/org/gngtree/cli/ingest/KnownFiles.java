@@ -86,20 +86,17 @@ final class KnownFiles {
                 int rowCount = matches.getFirst().chunks().get(index).rowCount();
                 float[] values = new float[rowCount * file.dimension()];
                 List<String> labels = cursor.readRows(firstRow, rowCount, values, 0);
-                FileIdentity.ChunkChecksums checksums = new FileIdentity.ChunkChecksums(
-                        rowCount,
-                        Long.toHexString(RowChecksum.sumRows(RowBlock.wrap(file.dimension(), 0, values))),
-                        labels.isEmpty() ? null : Long.toHexString(LabelChecksum.hashLabels(labels)));
-                matches.removeIf(known -> !isSameChunk(known.chunks().get(chunkIndex), checksums));
+                long rowChecksum = RowChecksum.sumRows(RowBlock.wrap(file.dimension(), 0, values));
+                matches.removeIf(known -> !matchesChunk(known.chunks().get(chunkIndex), rowChecksum, labels));
                 firstRow += rowCount;
             }
         }
     }
 
-    private static boolean isSameChunk(FileIdentity.ChunkChecksums first, FileIdentity.ChunkChecksums second) {
-        return first.rowChecksum().equals(second.rowChecksum())
-                && (first.labelChecksum() == null
-                        || second.labelChecksum() == null
-                        || first.labelChecksum().equals(second.labelChecksum()));
+    static boolean matchesChunk(FileIdentity.ChunkChecksums chunk, long rowChecksum, List<String> labels) {
+        return chunk.rowChecksum().equals(Long.toHexString(rowChecksum))
+                && (chunk.labelChecksum() == null
+                        || labels.isEmpty()
+                        || chunk.labelChecksum().equals(Long.toHexString(LabelChecksum.hashLabels(labels))));
     }
 }

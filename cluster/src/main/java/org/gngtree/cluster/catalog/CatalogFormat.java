@@ -20,11 +20,14 @@ final class CatalogFormat {
     /** Adds commands and optional fields only, so a value of version 2 decodes with those fields null. */
     private static final int VERSION_CONTENT_CHECKSUMS = 3;
 
+    /** Adds commands and optional fields in the same way, such as the check of a changed file at an import's commit. */
+    private static final int VERSION_CHANGED_FILES = 4;
+
     private CatalogFormat() {}
 
     static byte[] encodeValue(Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(VERSION_CONTENT_CHECKSUMS);
+        bytes.write(VERSION_CHANGED_FILES);
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
             output.write(Codec.CBOR.writeValueAsBytes(value));
         } catch (IOException error) {
@@ -34,9 +37,9 @@ final class CatalogFormat {
     }
 
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        if (bytes[0] < VERSION_INPUT_FILES || bytes[0] > VERSION_CONTENT_CHECKSUMS) {
+        if (bytes[0] < VERSION_INPUT_FILES || bytes[0] > VERSION_CHANGED_FILES) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
-                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_CONTENT_CHECKSUMS
+                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_CHANGED_FILES
                     + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {

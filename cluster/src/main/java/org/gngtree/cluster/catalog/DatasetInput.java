@@ -81,7 +81,7 @@ public record DatasetInput(
     }
 
     /** Throws if {@code source} would append a file that is present or removed, and does not allow that. */
-    void checkDuplicates(Import source) {
+    void checkDuplicates(Import source, boolean checksFileNames) {
         if (source.files().allowsDuplicates()) {
             return;
         }
@@ -92,6 +92,13 @@ public record DatasetInput(
                         ErrorCode.CONFLICT,
                         "another import has meanwhile added " + file.name() + " to dataset '" + source.dataset()
                                 + "'; repeat the import without that file");
+            }
+            if (checksFileNames && source.files().fingerprints().containsKey(file.name())) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "dataset '" + source.dataset() + "' holds " + file.name()
+                                + " with another fingerprint; remove file " + file.id()
+                                + " first, or repeat the import with allow_duplicates to keep both");
             }
         }
         for (FileIdentity file : removedFiles) {

@@ -126,8 +126,17 @@ public final class ImportCommands {
         }
     }
 
-    /** Appends chunks 0 to {@code chunkCount - 1} to the dataset, which it creates if necessary. */
-    public record CommitImport(long importId, int chunkCount) implements Command {
+    /**
+     * Appends chunks 0 to {@code chunkCount - 1} to the dataset, which it creates if necessary.
+     *
+     * @param checksFileNames null up to catalog format 3, which appends a changed file beside its earlier rows
+     */
+    public record CommitImport(
+            long importId, int chunkCount, @Nullable Boolean checksFileNames) implements Command {
+        public CommitImport(long importId, int chunkCount) {
+            this(importId, chunkCount, true);
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
             Catalog catalog = editor.getBase();
@@ -149,7 +158,7 @@ public final class ImportCommands {
             Dataset.Tombstone tombstone = catalog.tombstones().getOrDefault(name, Dataset.Tombstone.NONE);
             Dataset dataset =
                     catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), tombstone));
-            dataset.input().checkDuplicates(openImport);
+            dataset.input().checkDuplicates(openImport, Boolean.TRUE.equals(checksFileNames));
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED, null));
             return 0;

@@ -27,6 +27,27 @@ class RepeatedImportTest {
     }
 
     @Test
+    void commitRefusesOtherContentsOfPresentFileUntilItIsRemoved() {
+        long first = storeFile(false);
+        long grown = storeFile("f2", false, RowSchema.NONE);
+
+        commitImport(first);
+        assertThatThrownBy(() -> commitImport(grown)).hasMessageContaining("holds a.csv with another fingerprint");
+        fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1));
+        commitImport(grown);
+
+        assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
+    }
+
+    @Test
+    void releasedEntryAppendsOtherContentsOfPresentFile() {
+        commitImport(storeFile(false));
+        fixture.applyCommand(new ImportCommands.CommitImport(storeFile("f2", false, RowSchema.NONE), 1, null));
+
+        assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(20);
+    }
+
+    @Test
     void removedFileReturnsOnlyIfDuplicatesAreAllowed() {
         commitImport(storeFile(false));
         fixture.applyCommand(new DatasetCommands.RemoveFile(fixture.createKey(), "d", 1));
@@ -90,7 +111,12 @@ class RepeatedImportTest {
     }
 
     private long storeFile(boolean allowsDuplicates, RowSchema schema) {
-        Import.SourceFiles files = new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", "f1")), allowsDuplicates);
+        return storeFile("f1", allowsDuplicates, schema);
+    }
+
+    private long storeFile(String fingerprint, boolean allowsDuplicates, RowSchema schema) {
+        Import.SourceFiles files =
+                new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates);
         long importId = fixture.applyCommand(new ImportCommands.BeginImport(
                 fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
