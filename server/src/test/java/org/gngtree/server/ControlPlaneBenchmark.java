@@ -41,7 +41,7 @@ final class ControlPlaneBenchmark {
 
     private ControlPlaneBenchmark(EmulatedWorkers workers, ProcessHandle leader) {
         this.workers = workers;
-        this.client = workers.createClient();
+        this.client = workers.createClient("client");
         this.leader = leader;
     }
 

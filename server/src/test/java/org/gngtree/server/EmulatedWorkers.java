@@ -17,7 +17,6 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.NodeDescriptor;
-import org.gngtree.cluster.membership.AppliedHistory;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.HistoryMarker;
@@ -69,9 +68,10 @@ final class EmulatedWorkers {
                 .startListening((_, _) -> new CompletableFuture<>());
     }
 
-    CatalogClient createClient() {
+    CatalogClient createClient(String nodeName) {
         try {
             return new CatalogClient(
+                    nodeName,
                     coordinatorAddresses,
                     scheduler,
                     new Rpc(
@@ -147,7 +147,7 @@ final class EmulatedWorkers {
 
     private final class Worker {
         private final String name;
-        private final CatalogClient client = createClient();
+        private final CatalogClient client;
         private final ReentrantLock syncLock = new ReentrantLock();
         private volatile Catalog catalog = Catalog.EMPTY;
         private volatile Set<String> timedOutNodes = Set.of();
@@ -155,6 +155,7 @@ final class EmulatedWorkers {
 
         Worker(String name) {
             this.name = name;
+            this.client = createClient(name);
         }
 
         void sendHeartbeats() {
@@ -175,7 +176,8 @@ final class EmulatedWorkers {
             synchronize(Long.MAX_VALUE, true);
             if (!catalog.members().containsKey(name)) {
                 var descriptor = new NodeDescriptor(name, NodeRole.WORKER, "zone", workerAddress, "https://" + name);
-                awaitRevision(client.callLeader(LeaderMethods.REGISTER, new Registration(descriptor, 2)));
+                awaitRevision(client.callLeader(LeaderMethods.REGISTER, new Registration(descriptor, 2))
+                        .revision());
             }
         }
 
@@ -187,7 +189,6 @@ final class EmulatedWorkers {
                     LeaderMethods.SyncReply reply = client.requestUpdate(new LeaderMethods.SyncRequest(
                             catalog.revision(),
                             catalog.historyHash(),
-                            AppliedHistory.NONE,
                             catalog.revision() == 0,
                             hasHeartbeat
                                     ? new Heartbeat(name, 1L << 50, 0, catalog.revision(), Set.of(), Set.of())

@@ -4,28 +4,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.shard.ChunkFile;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +51,8 @@ class LostHistoryTest {
     private static final String DATASET = "prints";
     private static final int ROW_COUNT = 3000;
 
-    private final ScriptedCluster scripted = new ScriptedCluster();
+    private final ScriptedCluster scripted = new ScriptedCluster(this::startNode);
+    private Duration workerSyncDelay = Duration.ZERO;
 
     @ParameterizedTest(name = "workers restart: {0}")
     @ValueSource(booleans = {false, true})
@@ -63,6 +80,66 @@ class LostHistoryTest {
         });
     }
 
+    /** The requests wait for a leader, so they reach it together with the first heartbeats, or before them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"worker-0", "coordinator-0", "coordinator-1", "coordinator-2"})
+    void requestsThatPrecedeTheFirstHeartbeatAreRefused(String receiverName) {
+        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+        Map<String, Consumer<ClusterApi>> requests = new TreeMap<>(Map.of(
+                "submit a build", api -> api.submitBuild(DATASET, new BuildRequest(700L, null, 64), null),
+                "begin an import", api -> api.beginImport(DATASET, new ImportRequest(4, 0), null),
+                "set the retention", api -> api.setRetention(DATASET, 5, null),
+                "remove a node", api -> api.removeNode("worker-4", null),
+                "list the builds", ClusterApi::listBuilds,
+                "list the imports", ClusterApi::listImports,
+                "get the status", ClusterApi::getClusterStatus));
+        Map<String, ErrorCode> errorCodes = new TreeMap<>();
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            runBuild();
+
+            workerSyncDelay = Duration.ofMillis(500);
+            restartNodes(node -> !node.isWorker(), () -> {
+                restoreLog.run();
+                deleteMarkers(node -> !node.isWorker());
+            });
+            SimulatedNode receiver = scripted.cluster.getNode(receiverName);
+            while (receiver.findApi() == null) {
+                scripted.client.sleep(Duration.ofMillis(1));
+            }
+            List<CompletableFuture<Void>> calls = new ArrayList<>();
+            requests.forEach((name, request) -> calls.add(scripted.client.startTask(
+                    () -> findErrorCode(receiver, request).ifPresent(code -> errorCodes.put(name, code)))));
+            calls.forEach(CompletableFuture::join);
+        });
+
+        assertThat(errorCodes).containsOnlyKeys(requests.keySet());
+        assertThat(errorCodes.values()).containsOnly(ErrorCode.RECOVERY_REQUIRED);
+    }
+
+    /** The replica of the worker has a higher revision than the command, but from the history that was given up. */
+    @Test
+    void commandAfterForcedRecoveryIsAnsweredFromTheNewHistory() {
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            runBuild();
+
+            workerSyncDelay = Duration.ofSeconds(10);
+            scripted.client.sleep(Duration.ofSeconds(1));
+            restartNodes(node -> !node.isWorker(), () -> {
+                restoreLog.run();
+                scripted.cluster.getLogGroup().forceRecovery();
+            });
+            BuildStatus status = scripted.client.callNode(
+                    scripted.cluster.getNode("worker-0"),
+                    api -> api.submitBuild(DATASET, new BuildRequest(700L, null, 64), null));
+
+            assertThat(status.seed()).isEqualTo(700);
+        });
+    }
+
     /** The nodes also lose their record of the applied revisions, so the build id is reused while its files exist. */
     @Test
     void reusedBuildIdSharesNoFileWithTheLostBuild() {
@@ -73,12 +150,7 @@ class LostHistoryTest {
 
             restartNodes(_ -> true, () -> {
                 restoreLog.run();
-                for (SimulatedNode node : scripted.cluster.getNodes()) {
-                    SimulatedDisk disk = node.getMachine().getDisk();
-                    List.copyOf(disk.getFiles().keySet()).stream()
-                            .filter(name -> !BlobNames.isBlobName(name))
-                            .forEach(disk::destroyFile);
-                }
+                deleteMarkers(_ -> true);
             });
             scripted.convergence.awaitNodes();
             BuildStatus build = generateAndBuild(2);
@@ -120,6 +192,48 @@ class LostHistoryTest {
         files.put(chunk.blobName(), files.remove("replacement"));
         machine.getDisk().replaceFiles(files);
         return true;
+    }
+
+    private ClusterApi startNode(
+            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        Transport transport = new Transport() {
+            @Override
+            public CompletableFuture<byte[]> sendRequest(
+                    String address, TrafficClass trafficClass, String method, byte[] request) {
+                boolean isDelayed = log == null && workerSyncDelay.isPositive() && method.equals("leader.sync");
+                CompletableFuture<?> delay = isDelayed
+                        ? runtime.scheduler().startTimer(workerSyncDelay)
+                        : CompletableFuture.completedFuture(true);
+                return delay.thenCompose(_ -> runtime.transport().sendRequest(address, trafficClass, method, request));
+            }
+
+            @Override
+            public void startListening(Handler handler) {
+                runtime.transport().startListening(handler);
+            }
+        };
+        return NodeFactory.PRODUCTION.startNode(
+                descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
+    }
+
+    private Optional<ErrorCode> findErrorCode(SimulatedNode node, Consumer<ClusterApi> request) {
+        try {
+            return scripted.client.callNode(node, api -> {
+                request.accept(api);
+                return Optional.empty();
+            });
+        } catch (ApiException error) {
+            return Optional.of(error.getCode());
+        }
+    }
+
+    private void deleteMarkers(Predicate<SimulatedNode> filter) {
+        for (SimulatedNode node : scripted.cluster.listNodes(filter)) {
+            SimulatedDisk disk = node.getMachine().getDisk();
+            List.copyOf(disk.getFiles().keySet()).stream()
+                    .filter(name -> !BlobNames.isBlobName(name))
+                    .forEach(disk::destroyFile);
+        }
     }
 
     private void restartNodes(Predicate<SimulatedNode> filter, Runnable whileStopped) {

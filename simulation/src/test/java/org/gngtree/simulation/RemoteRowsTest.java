@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
@@ -16,6 +18,9 @@ import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
@@ -136,10 +141,10 @@ class RemoteRowsTest {
     @Test
     void workersThatMissedThePublicationAnswerWithoutACoordinator() {
         scripted.runScenario(() -> {
-            long buildId = publishFirstVersion();
             SimulatedNode receiver = cluster.getNode("worker-0");
             List<SimulatedNode> others = cluster.listNodes(node -> node.isWorker() && !node.equals(receiver));
-            Runnable recovery = scenario.isolateFromCoordinators(others);
+            CompletableFuture<Runnable> recovery = new CompletableFuture<>();
+            long buildId = publishFirstVersion(() -> recovery.complete(scenario.isolateFromCoordinators(others)));
 
             QueryRequest request = scripted.queries.createFullRadiusQuery().withMinVersion(1L);
             scenario.requireAnswer(receiver, request);
@@ -147,7 +152,7 @@ class RemoteRowsTest {
             assertThat(others)
                     .anyMatch(node ->
                             scripted.queries.sendQuery(node, request, false, 1).isPresent());
-            recovery.run();
+            recovery.join().run();
             scripted.builds.awaitBuild(buildId);
         });
     }
@@ -155,13 +160,13 @@ class RemoteRowsTest {
     @Test
     void onlyFirstReplicasLoadTheirIndexBeforeThePublication() {
         scripted.runScenario(() -> {
-            long buildId = publishFirstVersion();
-            long firstReplicaBytes = scenario.sumResidentBytes();
+            AtomicLong firstReplicaBytes = new AtomicLong();
+            long buildId = publishFirstVersion(() -> firstReplicaBytes.set(scenario.sumResidentBytes()));
 
             scripted.builds.awaitBuild(buildId);
             scripted.client.sleep(Duration.ofSeconds(3));
 
-            assertThat(scenario.sumResidentBytes()).isPositive().isEqualTo(3 * firstReplicaBytes);
+            assertThat(scenario.sumResidentBytes()).isPositive().isEqualTo(3 * firstReplicaBytes.get());
         });
     }
 
@@ -208,13 +213,21 @@ class RemoteRowsTest {
         });
     }
 
-    /** Returns the id of a build without row files, within a millisecond of the log entry that publishes its version. */
-    private long publishFirstVersion() {
+    /** Returns the id of a build without row files. {@code atCommit} runs before any node has applied its publication. */
+    private long publishFirstVersion(Runnable atCommit) {
         scripted.importer.uploadFiles(RowFileScenario.ROW_COUNT, /* labelled= */ false);
+        CompletableFuture<Boolean> publication = new CompletableFuture<>();
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                if (committed && command instanceof BuildCommands.PublishVersion) {
+                    atCommit.run();
+                    publication.complete(true);
+                }
+            }
+        });
         long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.NONE);
-        while (cluster.getCommittedCatalog().requireBuild(buildId).version() == null) {
-            scripted.client.sleep(Duration.ofMillis(1));
-        }
+        publication.join();
         return buildId;
     }
 

@@ -37,7 +37,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         if (entry.fencingTerm() != term) {
             return CommandResult.CODEC
                     .encoder()
-                    .apply(new CommandResult(0, 0, ErrorCode.UNAVAILABLE, "the leader changed"));
+                    .apply(CommandResult.createRefusal(ErrorCode.UNAVAILABLE, "the leader changed"));
         }
         LogEntry.Transition transition = entry.applyTo(catalog, command);
         CompletableFuture<Boolean> change;

@@ -26,16 +26,16 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
         checksum.update(bytes);
         long historyHash = catalog.historyHash() * 0x9E3779B97F4A7C15L + checksum.getValue();
         long appenderId = Objects.requireNonNullElse(leaderId, 0L);
+        HistoryPosition position = new HistoryPosition(appenderId, catalog.revision() + 1);
         try {
             CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
             long value = command.applyTo(editor);
             return new Transition(
-                    editor.toCatalog(historyHash, appenderId),
-                    new CommandResult(catalog.revision() + 1, value, null, ""));
+                    editor.toCatalog(historyHash, appenderId), new CommandResult(position, value, null, ""));
         } catch (ApiException error) {
             return new Transition(
                     new CatalogEditor(catalog, fencingTerm).toCatalog(historyHash, appenderId),
-                    new CommandResult(catalog.revision() + 1, 0, error.getCode(), String.valueOf(error.getMessage())));
+                    new CommandResult(position, 0, error.getCode(), String.valueOf(error.getMessage())));
         }
     }
 

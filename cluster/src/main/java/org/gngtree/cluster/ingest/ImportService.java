@@ -12,7 +12,6 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.Member;
@@ -82,7 +81,7 @@ public final class ImportService {
                     ErrorCode.INVALID_REQUEST,
                     "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', and starts with a letter or digit");
         }
-        CommandResult result = catalogClient.callLeader(
+        long importId = catalogClient.submitCommand(
                 ImportSupervisor.BEGIN,
                 new ImportCommands.BeginImport(
                         key,
@@ -92,8 +91,7 @@ public final class ImportService {
                         chooseChunkRowCount(request),
                         validateFiles(request),
                         validateOptions(request)));
-        long importId = result.requireValue();
-        return catalogClient.awaitRevision(result.revision()).requireImport(importId);
+        return catalogClient.getCatalog().requireImport(importId);
     }
 
     private List<String> listChunkEndpoints(long importId) {

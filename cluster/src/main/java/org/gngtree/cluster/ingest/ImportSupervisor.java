@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
@@ -17,9 +16,9 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -37,14 +36,11 @@ public final class ImportSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ImportSupervisor.class);
 
     private static final Duration RPC_TIMEOUT = Duration.ofSeconds(10);
-    static final RpcMethod<ImportCommands.BeginImport, CommandResult> BEGIN = RpcMethod.define(
-            "leader.begin-import",
-            RpcMethod.Purpose.CONTROL,
-            RPC_TIMEOUT,
-            ImportCommands.BeginImport.class,
-            CommandResult.class);
-    static final RpcMethod<Boolean, OpenImport[]> LIST = RpcMethod.define(
-            "leader.list-imports", RpcMethod.Purpose.CONTROL, RPC_TIMEOUT, Boolean.class, OpenImport[].class);
+    public static final RpcMethod<LeaderRequest<ImportCommands.BeginImport>, CommandResult> BEGIN =
+            LeaderRequest.defineMethod(
+                    "leader.begin-import", RPC_TIMEOUT, ImportCommands.BeginImport.class, CommandResult.class);
+    public static final RpcMethod<LeaderRequest<Boolean>, OpenImport[]> LIST =
+            LeaderRequest.defineMethod("leader.list-imports", RPC_TIMEOUT, Boolean.class, OpenImport[].class);
 
     private static final Duration RESUMABLE_TIMEOUT = Duration.ofHours(6);
     private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(30);
@@ -77,12 +73,6 @@ public final class ImportSupervisor {
         unblockedNanoTime = node.scheduler().getNanoTime();
     }
 
-    /** {@code current} returns the supervisor of the current term, or throws if this node is not the leader. */
-    public static void registerHandlers(Rpc rpc, Supplier<ImportSupervisor> current) {
-        rpc.registerHandler(BEGIN, command -> current.get().beginImport(command));
-        rpc.registerHandler(LIST, _ -> current.get().describeImports().toArray(OpenImport[]::new));
-    }
-
     /** Aborts the imports whose timeout has passed. One thread calls this periodically. */
     public void abortStalledImports() {
         List<OpenImport> imports = describeImports();
@@ -100,7 +90,8 @@ public final class ImportSupervisor {
         }
     }
 
-    private CommandResult beginImport(ImportCommands.BeginImport command) {
+    /** Commits {@code command} if its import fits on the disks. */
+    public CommandResult beginImport(ImportCommands.BeginImport command) {
         return Tasks.runWithPermit(
                 admissionPermit,
                 () -> findRefusal(command).orElseGet(() -> {
@@ -139,8 +130,8 @@ public final class ImportSupervisor {
                                 replicaCount,
                                 workerCount,
                                 createAdvice(imports));
-        return Optional.of(new CommandResult(
-                0, 0, workerCount < replicaCount ? ErrorCode.UNAVAILABLE : ErrorCode.INSUFFICIENT_SPACE, message));
+        return Optional.of(CommandResult.createRefusal(
+                workerCount < replicaCount ? ErrorCode.UNAVAILABLE : ErrorCode.INSUFFICIENT_SPACE, message));
     }
 
     private static String createAdvice(List<OpenImport> imports) {
@@ -188,7 +179,7 @@ public final class ImportSupervisor {
     }
 
     /** Brings the activities up to date with the catalog, and returns the open imports in id order. */
-    private synchronized List<OpenImport> describeImports() {
+    public synchronized List<OpenImport> describeImports() {
         Catalog catalog = leadership.getCatalog();
         long nanoTime = node.scheduler().getNanoTime();
         List<OpenImport> imports = new ArrayList<>();

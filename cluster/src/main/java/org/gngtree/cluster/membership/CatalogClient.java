@@ -15,6 +15,7 @@ import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.NodeDescriptor;
@@ -38,6 +39,7 @@ public final class CatalogClient {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+    private final String nodeName;
     private final List<String> configuredAddresses;
     private final Scheduler scheduler;
     private final Tasks tasks;
@@ -55,7 +57,13 @@ public final class CatalogClient {
     private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
     private volatile String preferredAddress;
 
-    public CatalogClient(List<String> coordinatorAddresses, Scheduler scheduler, Rpc rpc, HistoryMarker historyMarker) {
+    public CatalogClient(
+            String nodeName,
+            List<String> coordinatorAddresses,
+            Scheduler scheduler,
+            Rpc rpc,
+            HistoryMarker historyMarker) {
+        this.nodeName = nodeName;
         this.historyMarker = historyMarker;
         this.configuredAddresses = coordinatorAddresses;
         this.scheduler = scheduler;
@@ -144,34 +152,43 @@ public final class CatalogClient {
     /** Makes the catalog list this node as {@code registration} describes it. */
     public void registerNode(Registration registration) {
         if (!registration.isRecordedIn(catalog)) {
-            awaitRevision(callLeader(LeaderMethods.REGISTER, registration));
+            awaitPosition(callLeader(LeaderMethods.REGISTER, registration));
         }
     }
 
     /** Commits {@code command}, applies it to the replica, and returns its value. */
     public long submitCommand(Command command) {
-        CommandResult result = callLeader(LeaderMethods.SUBMIT, new LeaderMethods.SubmitRequest(command));
+        return submitCommand(LeaderMethods.SUBMIT, command);
+    }
+
+    /** Like {@link #submitCommand(Command)}, for a command that the leader checks in the handler of {@code method}. */
+    public <C extends Command> long submitCommand(RpcMethod<LeaderRequest<C>, CommandResult> method, C command) {
+        CommandResult result = callLeader(method, command);
         long value = result.requireValue();
-        awaitRevision(result.revision());
+        awaitPosition(result.position());
         return value;
     }
 
     /** Tries the coordinators in turn, starting with the last leader, until one replies as the leader. */
-    public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+    public <Q, R> R callLeader(RpcMethod<LeaderRequest<Q>, R> method, Q body) {
         long startNanoTime = scheduler.getNanoTime();
         String address = preferredAddress;
         for (int attemptCount = 1; ; attemptCount++) {
             try {
-                R reply = rpc.callAddress(address, method, request);
+                R reply = rpc.callAddress(address, method, createRequest(body));
                 preferredAddress = address;
                 return reply;
             } catch (ApiException error) {
-                if (!error.getCode().isRetryable() || error.getCode() == ErrorCode.RECOVERY_REQUIRED) {
+                if (!error.getCode().isRetryable()) {
                     throw error;
                 }
                 List<String> addresses = listCoordinatorAddresses();
                 address = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
                 preferredAddress = address;
+                // The next call starts elsewhere, so that a successor of the stopped leader learns of the loss too.
+                if (error.getCode() == ErrorCode.RECOVERY_REQUIRED) {
+                    throw error;
+                }
                 if (tasks.hasElapsed(startNanoTime, LEADER_SEARCH_TIMEOUT)) {
                     throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is available: " + error.getMessage());
                 }
@@ -189,9 +206,21 @@ public final class CatalogClient {
         if (transferId != null) {
             Tasks.tryAction(
                     "Confirming an update",
-                    () -> rpc.callAddress(preferredAddress, LeaderMethods.CONFIRM_RECEIPT, transferId));
+                    () -> rpc.callAddress(preferredAddress, LeaderMethods.CONFIRM_RECEIPT, createRequest(transferId)));
         }
         return reply;
+    }
+
+    private <Q> LeaderRequest<Q> createRequest(Q body) {
+        return new LeaderRequest<>(nodeName, historyMarker.getHistory(), body);
+    }
+
+    /** The revision alone is not enough: after a forced recovery the replica may have reached it in another history. */
+    private void awaitPosition(HistoryPosition position) {
+        if (!awaitRevision(position.revision()).includesPosition(position)
+                && !readLatest().includesPosition(position)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the coordinators have lost revision " + position.revision());
+        }
     }
 
     private void synchronizeWithHeartbeat() {
@@ -203,12 +232,7 @@ public final class CatalogClient {
         Set<String> stragglers = new TreeSet<>(unreportedStragglers);
         unreportedStragglers.removeAll(stragglers);
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
-                requested.revision(),
-                requested.historyHash(),
-                historyMarker.getHistory(),
-                linearizable,
-                heartbeat,
-                stragglers);
+                requested.revision(), requested.historyHash(), linearizable, heartbeat, stragglers);
         LeaderMethods.SyncReply reply = requestUpdate(request);
         synchronized (this) {
             applyUpdate(reply, requested);
@@ -222,7 +246,7 @@ public final class CatalogClient {
 
     /** Replies can overtake each other, so other updates may have been applied since {@code requested}. */
     private void applyUpdate(LeaderMethods.SyncReply reply, Catalog requested) {
-        AppliedHistory applied = historyMarker.getHistory();
+        AppliedRevision applied = historyMarker.getHistory();
         if (reply.epoch() == applied.epoch() && reply.update().findEndRevision() <= catalog.revision()) {
             return;
         }
@@ -233,8 +257,8 @@ public final class CatalogClient {
                     "the catalog of the leader lacks revision "
                             + applied.position().revision() + " of epoch " + applied.epoch());
         }
+        historyMarker.setHistory(new AppliedRevision(reply.epoch(), updated.findPosition()));
         catalog = updated;
-        historyMarker.setHistory(new AppliedHistory(reply.epoch(), updated.findPosition()));
     }
 
     /** Includes the registered addresses, so that a replaced coordinator is found without a configuration change. */

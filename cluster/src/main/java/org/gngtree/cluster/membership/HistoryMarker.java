@@ -16,7 +16,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link AppliedHistory} of this node across restarts, in the name of an empty file: {@code
+ * Keeps the {@link AppliedRevision} of this node across restarts, in the name of an empty file: {@code
  * applied-<epoch>-<leader id>-<revision>}. A rename is atomic and needs no free space. Thread-safe.
  *
  * <p>The file is written in the background, so that a slow or failed disk cannot delay the catalog. A marker that lags
@@ -29,7 +29,7 @@ public final class HistoryMarker {
     private final Disk disk;
     private final Scheduler scheduler;
     private final SharedAction loading = new SharedAction(this::loadFile);
-    private volatile @Nullable AppliedHistory current;
+    private volatile @Nullable AppliedRevision current;
 
     /** Whether a thread is saving. Guarded by this marker. */
     private boolean isSaving;
@@ -47,12 +47,12 @@ public final class HistoryMarker {
     }
 
     /** Returns the applied history, which the first call reads from disk. */
-    AppliedHistory getHistory() {
+    AppliedRevision getHistory() {
         loading.runUntil(() -> current != null);
         return Objects.requireNonNull(current);
     }
 
-    synchronized void setHistory(AppliedHistory history) {
+    synchronized void setHistory(AppliedRevision history) {
         if (!history.equals(current)) {
             current = history;
             if (!isSaving) {
@@ -70,13 +70,13 @@ public final class HistoryMarker {
             current = scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles).stream()
                     .map(FILE_NAME::matcher)
                     .filter(Matcher::matches)
-                    .map(match -> new AppliedHistory(
+                    .map(match -> new AppliedRevision(
                             Long.parseLong(match.group(1)),
                             new HistoryPosition(
                                     Long.parseUnsignedLong(match.group(2), 16), Long.parseLong(match.group(3)))))
-                    .max(Comparator.comparingLong(AppliedHistory::epoch)
+                    .max(Comparator.comparingLong(AppliedRevision::epoch)
                             .thenComparingLong(history -> history.position().revision()))
-                    .orElse(AppliedHistory.NONE);
+                    .orElse(AppliedRevision.NONE);
         } catch (UncheckedIOException error) {
             throw Tasks.toApiException(error);
         }
@@ -84,7 +84,7 @@ public final class HistoryMarker {
 
     private void saveChanges() {
         while (true) {
-            AppliedHistory history = getHistory();
+            AppliedRevision history = getHistory();
             boolean isSaved = Tasks.tryAction(
                     "Saving the applied revision",
                     () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> saveFile(history)));
@@ -98,7 +98,7 @@ public final class HistoryMarker {
         }
     }
 
-    private boolean saveFile(AppliedHistory history) throws IOException {
+    private boolean saveFile(AppliedRevision history) throws IOException {
         HistoryPosition position = history.position();
         String name =
                 "applied-" + history.epoch() + "-" + Long.toHexString(position.leaderId()) + "-" + position.revision();

@@ -6,6 +6,7 @@ import org.gngtree.api.ClusterStatus;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -18,18 +19,19 @@ public final class LeaderMethods {
     /** An update may wait for those of all other nodes. The transport detects an unresponsive leader much sooner. */
     private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(1);
 
-    public static final RpcMethod<SyncRequest, SyncReply> SYNC = RpcMethod.define(
-            "leader.sync", RpcMethod.Purpose.CONTROL, SYNC_TIMEOUT, SyncRequest.class, SyncReply.class);
-    public static final RpcMethod<Long, Boolean> CONFIRM_RECEIPT =
-            RpcMethod.define("leader.receipt", RpcMethod.Purpose.CONTROL, TIMEOUT, Long.class, Boolean.class);
-    public static final RpcMethod<SubmitRequest, CommandResult> SUBMIT = RpcMethod.define(
-            "leader.submit", RpcMethod.Purpose.CONTROL, TIMEOUT, SubmitRequest.class, CommandResult.class);
-    public static final RpcMethod<Registration, Long> REGISTER =
-            RpcMethod.define("leader.register", RpcMethod.Purpose.CONTROL, TIMEOUT, Registration.class, Long.class);
-    public static final RpcMethod<Boolean, ClusterStatus> GET_STATUS =
-            RpcMethod.define("leader.status", RpcMethod.Purpose.CONTROL, TIMEOUT, Boolean.class, ClusterStatus.class);
-    public static final RpcMethod<MemberCommands.RemoveNode, Long> REMOVE_NODE = RpcMethod.define(
-            "leader.remove-node", RpcMethod.Purpose.CONTROL, TIMEOUT, MemberCommands.RemoveNode.class, Long.class);
+    public static final RpcMethod<LeaderRequest<SyncRequest>, SyncReply> SYNC =
+            LeaderRequest.defineMethod("leader.sync", SYNC_TIMEOUT, SyncRequest.class, SyncReply.class);
+    public static final RpcMethod<LeaderRequest<Long>, Boolean> CONFIRM_RECEIPT =
+            LeaderRequest.defineMethod("leader.receipt", TIMEOUT, Long.class, Boolean.class);
+    public static final RpcMethod<LeaderRequest<Command>, CommandResult> SUBMIT =
+            LeaderRequest.defineMethod("leader.submit", TIMEOUT, Command.class, CommandResult.class);
+    public static final RpcMethod<LeaderRequest<Registration>, HistoryPosition> REGISTER =
+            LeaderRequest.defineMethod("leader.register", TIMEOUT, Registration.class, HistoryPosition.class);
+    public static final RpcMethod<LeaderRequest<Boolean>, ClusterStatus> GET_STATUS =
+            LeaderRequest.defineMethod("leader.status", TIMEOUT, Boolean.class, ClusterStatus.class);
+    public static final RpcMethod<LeaderRequest<MemberCommands.RemoveNode>, CommandResult> REMOVE_NODE =
+            LeaderRequest.defineMethod(
+                    "leader.remove-node", TIMEOUT, MemberCommands.RemoveNode.class, CommandResult.class);
 
     private LeaderMethods() {}
 
@@ -37,7 +39,7 @@ public final class LeaderMethods {
     public record SyncRequest(
             long revision,
             long historyHash,
-            AppliedHistory applied,
+
             boolean linearizable,
             @Nullable Heartbeat heartbeat,
             Set<String> stragglers) {}
@@ -54,7 +56,4 @@ public final class LeaderMethods {
             @Nullable Long transferId,
             Set<String> timedOutNodes,
             Set<String> slowNodes) {}
-
-    /** Asks the leader to commit a command. */
-    public record SubmitRequest(Command command) {}
 }

@@ -18,20 +18,17 @@ import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
+import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
 
-    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeContext node;
@@ -40,12 +37,12 @@ public final class Leadership {
     private final long term;
     private final long epoch;
     private final long leaderId;
+    private final HistoryGuard historyGuard;
     private final FailureDetector failureDetector;
     private final UpdateThrottle updateThrottle;
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
-    private volatile @Nullable String historyLoss;
 
     public Leadership(NodeContext node, ReplicatedLog log, CatalogStateMachine stateMachine, long term) {
         this.node = node;
@@ -54,6 +51,8 @@ public final class Leadership {
         this.term = term;
         this.epoch = term / ReplicatedLog.TERMS_PER_EPOCH;
         this.leaderId = node.scheduler().getRandomLong() | 1;
+        this.historyGuard =
+                new HistoryGuard(node, epoch, stateMachine::getCatalog, () -> awaitLog(log.awaitReadBarrier()));
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         this.updateThrottle = new UpdateThrottle(node.scheduler());
@@ -65,15 +64,18 @@ public final class Leadership {
 
     /** Returns whether a node has proved that the log lacks committed commands, which ends the leadership for good. */
     public boolean hasLostHistory() {
-        return historyLoss != null;
+        return historyGuard.hasLostHistory();
     }
 
     /** Throws if {@link #hasLostHistory}. */
     public void checkHistoryIntact() {
-        String message = historyLoss;
-        if (message != null) {
-            throw new ApiException(ErrorCode.RECOVERY_REQUIRED, message);
-        }
+        historyGuard.checkHistoryIntact();
+    }
+
+    /** Returns the body of {@code request} once it may be served, or throws if a node has applied a revision that is lost. */
+    public <Q> Q admitRequest(LeaderRequest<Q> request) {
+        historyGuard.admitRequest(request);
+        return request.body();
     }
 
     /** Returns the committed catalog. */
@@ -111,10 +113,8 @@ public final class Leadership {
         if (heartbeat != null) {
             failureDetector.recordHeartbeat(heartbeat, node.scheduler().getNanoTime());
         }
-        // A sender that is ahead has heard from a newer leader, unless the barrier proves that there is none.
-        if (request.linearizable() || !request.applied().permitsCatalog(epoch, getCatalog())) {
+        if (request.linearizable()) {
             awaitLog(log.awaitReadBarrier());
-            checkAppliedHistory(request.applied());
         }
         CatalogUpdate update = stateMachine.createUpdate(request.revision(), request.historyHash());
         Long transferId = updateThrottle.beginTransfer(update.countBytes());
@@ -130,34 +130,22 @@ public final class Leadership {
                         getCatalog().members().size() - timedOutNodes.size()));
     }
 
-    private void checkAppliedHistory(AppliedHistory applied) {
-        if (!hasLostHistory() && !applied.permitsCatalog(epoch, getCatalog())) {
-            historyLoss = "the coordinators have lost committed commands: a node has applied revision "
-                    + applied.position().revision() + " of epoch " + applied.epoch() + ", which their log of epoch "
-                    + epoch
-                    + " lacks; restart them with their latest data directories, or accept the loss with 'gngtree coordinator"
-                    + " --force-recovery', repeated until the epoch exceeds " + applied.epoch();
-            LOG.error("{} stops leading, because {}", node.getName(), historyLoss);
-        }
-        checkHistoryIntact();
-    }
-
     /** Records that the update with {@code transferId} has arrived, which lets the next one start. */
     public boolean confirmReceipt(long transferId) {
         return updateThrottle.confirmReceipt(transferId);
     }
 
-    /** Registers a node and returns a revision that lists it. Nodes that start together share log entries. */
-    public long registerNode(Registration registration) {
+    /** Registers a node and returns a position that lists it. Nodes that start together share log entries. */
+    public HistoryPosition registerNode(Registration registration) {
         if (!registration.isRecordedIn(getCatalog())) {
             pendingRegistrations.put(registration.descriptor().name(), registration);
             registrationCommit.runUntil(() -> registration.isRecordedIn(getCatalog()));
         }
-        return getCatalog().revision();
+        return getCatalog().findPosition();
     }
 
     /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
-    public long removeNode(MemberCommands.RemoveNode command) {
+    public CommandResult removeNode(MemberCommands.RemoveNode command) {
         awaitLog(log.awaitReadBarrier());
         Catalog catalog = getCatalog();
         if (!command.isKeyUsedIn(catalog)) {
@@ -170,7 +158,7 @@ public final class Leadership {
                 awaitLog(log.removeMember(name));
             }
         }
-        return commitCommand(command);
+        return appendCommand(command);
     }
 
     /** Recomputes the set of unresponsive nodes that sync replies carry. */

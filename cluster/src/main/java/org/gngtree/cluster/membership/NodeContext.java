@@ -27,7 +27,11 @@ public record NodeContext(
         MemoryBudget memory = new MemoryBudget(scheduler, settings.memoryBytes());
         Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks, settings.memoryBytes());
         CatalogClient catalogClient = new CatalogClient(
-                settings.coordinatorAddresses(), scheduler, rpc, new HistoryMarker(runtime.disk(), scheduler));
+                self.name(),
+                settings.coordinatorAddresses(),
+                scheduler,
+                rpc,
+                new HistoryMarker(runtime.disk(), scheduler));
         return new NodeContext(
                 self, settings, scheduler, tasks, memory, rpc, catalogClient, new Peers(scheduler, rpc, catalogClient));
     }

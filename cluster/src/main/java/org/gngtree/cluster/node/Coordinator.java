@@ -3,9 +3,11 @@ package org.gngtree.cluster.node;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.build.BuildQueue;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.build.ShardRebuilder;
@@ -14,11 +16,11 @@ import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.ingest.ImportSupervisor;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
-import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
@@ -58,29 +60,30 @@ final class Coordinator {
         this.buildServices = buildServices;
         this.replicator = replicator;
         this.transfer = transfer;
-        Rpc rpc = node.rpc();
-        rpc.registerHandler(
-                PEER_MESSAGE,
-                message -> log.handlePeerMessage(message)
-                        .exceptionally(error -> {
-                            throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
-                        })
-                        .join());
-        rpc.registerHandler(LeaderMethods.SYNC, request -> requireLeadership().handleSync(request));
-        rpc.registerHandler(
-                LeaderMethods.CONFIRM_RECEIPT, transferId -> requireLeadership().confirmReceipt(transferId));
-        rpc.registerHandler(
-                LeaderMethods.REGISTER, registration -> requireLeadership().registerNode(registration));
-        rpc.registerHandler(LeaderMethods.SUBMIT, request -> requireLeadership().appendCommand(request.command()));
-        rpc.registerHandler(
+        node.rpc()
+                .registerHandler(
+                        PEER_MESSAGE,
+                        message -> log.handlePeerMessage(message)
+                                .exceptionally(error -> {
+                                    throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
+                                })
+                                .join());
+        registerLeaderHandler(LeaderMethods.SYNC, Leadership::handleSync);
+        registerLeaderHandler(LeaderMethods.CONFIRM_RECEIPT, Leadership::confirmReceipt);
+        registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);
+        registerLeaderHandler(LeaderMethods.SUBMIT, Leadership::appendCommand);
+        registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
+        registerLeaderHandler(
                 LeaderMethods.GET_STATUS,
-                request -> ClusterInspector.describeCluster(node, requireLeadership(), replicator));
-        rpc.registerHandler(
-                LeaderMethods.REMOVE_NODE, command -> requireLeadership().removeNode(command));
-        ImportSupervisor.registerHandlers(rpc, () -> {
-            requireLeadership();
-            return Objects.requireNonNull(importSupervisor);
-        });
+                (leadership, _) -> ClusterInspector.describeCluster(node, leadership, replicator));
+        registerLeaderHandler(
+                ImportSupervisor.BEGIN,
+                (_, command) -> Objects.requireNonNull(importSupervisor).beginImport(command));
+        registerLeaderHandler(
+                ImportSupervisor.LIST,
+                (_, _) -> Objects.requireNonNull(importSupervisor)
+                        .describeImports()
+                        .toArray(OpenImport[]::new));
     }
 
     void start() {
@@ -98,6 +101,14 @@ final class Coordinator {
 
     boolean isVoting() {
         return log.isVoting();
+    }
+
+    private <Q, R> void registerLeaderHandler(
+            RpcMethod<LeaderRequest<Q>, R> method, BiFunction<Leadership, Q, R> handler) {
+        node.rpc().registerHandler(method, request -> {
+            Leadership leadership = requireLeadership();
+            return handler.apply(leadership, leadership.admitRequest(request));
+        });
     }
 
     private Leadership requireLeadership() {

@@ -318,7 +318,7 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public void removeNode(String name, @Nullable String idempotencyKey) {
-        catalogClient.callLeader(
+        catalogClient.submitCommand(
                 LeaderMethods.REMOVE_NODE, new MemberCommands.RemoveNode(resolveKey(idempotencyKey), name));
     }
 

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Function;
+import tools.jackson.databind.JavaType;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -18,10 +19,15 @@ public record Codec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder)
 
     /** Returns the CBOR codec of {@code type}. */
     public static <T> Codec<T> createCbor(Class<T> type) {
+        return createCbor(CBOR.constructType(type));
+    }
+
+    /** Returns the CBOR codec of a generic {@code type}. */
+    public static <T> Codec<T> createCbor(JavaType type) {
         return new Codec<>(
                 message -> {
                     ByteArrayOutputStream output = new ByteArrayOutputStream();
-                    CBOR.writeValue(output, message);
+                    CBOR.writerFor(type).writeValue(output, message);
                     output.write(0);
                     return output.toByteArray();
                 },

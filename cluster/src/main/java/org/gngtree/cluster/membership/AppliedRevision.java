@@ -8,8 +8,8 @@ import org.gngtree.cluster.catalog.HistoryPosition;
  *
  * @param epoch the epoch of the leader that the node last followed; only a forced recovery raises it
  */
-public record AppliedHistory(long epoch, HistoryPosition position) {
-    public static final AppliedHistory NONE = new AppliedHistory(0, new HistoryPosition(0, 0));
+public record AppliedRevision(long epoch, HistoryPosition position) {
+    public static final AppliedRevision NONE = new AppliedRevision(0, new HistoryPosition(0, 0));
 
     /** Returns whether the node may adopt {@code catalog} from a leader of {@code leaderEpoch}. */
     boolean permitsCatalog(long leaderEpoch, Catalog catalog) {
