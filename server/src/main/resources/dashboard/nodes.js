@@ -62,5 +62,8 @@ function createReplicationTile(cluster) {
   if (count > 0 && cluster.nodes.some((node) => isWorker(node) && node.heartbeat_pending)) {
     return ['Under-replicated files', 'unknown', 'neutral'];
   }
+  if (count === 0 && cluster.zone_violation_count > 0) {
+    return ['Files in too few zones', formatCount(cluster.zone_violation_count), 'warning'];
+  }
   return ['Under-replicated files', formatCount(count), count > 0 ? 'warning' : 'good'];
 }

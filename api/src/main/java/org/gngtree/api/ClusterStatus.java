@@ -7,9 +7,15 @@ import java.util.List;
  *
  * @param underReplicatedBlobCount files with fewer confirmed replicas on live workers than required
  * @param unavailableBlobCount files with no replica on a live worker
+ * @param zoneViolationCount files whose replicas are in fewer zones than the cluster allows
  */
 public record ClusterStatus(
-        String leader, int replicaCount, List<Node> nodes, int underReplicatedBlobCount, int unavailableBlobCount) {
+        String leader,
+        int replicaCount,
+        List<Node> nodes,
+        int underReplicatedBlobCount,
+        int unavailableBlobCount,
+        int zoneViolationCount) {
 
     /**
      * A registered node. A draining worker can be switched off once {@code blobCount} is 0.

@@ -36,7 +36,7 @@ class ConnectionOptionsTest {
 
     private static List<String> selectEndpoints(List<ClusterStatus.Node> nodes, String... arguments) {
         ClusterApi api =
-                FakeApi.createApi(Map.of("getClusterStatus", _ -> new ClusterStatus("node-0", 3, nodes, 0, 0)));
+                FakeApi.createApi(Map.of("getClusterStatus", _ -> new ClusterStatus("node-0", 3, nodes, 0, 0, 0)));
         return CommandLine.populateCommand(new ConnectionOptions(), arguments).selectQueryEndpoints(api);
     }
 

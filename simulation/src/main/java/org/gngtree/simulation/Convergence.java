@@ -70,6 +70,7 @@ final class Convergence {
             ClusterStatus status = client.callWithRetries("get cluster status", ClusterApi::getClusterStatus);
             boolean healthy = status.underReplicatedBlobCount() == 0
                     && status.unavailableBlobCount() == 0
+                    && status.zoneViolationCount() == 0
                     && status.nodes().stream().allMatch(ClusterStatus.Node::alive);
             return healthy ? null : status.toString();
         });

@@ -57,6 +57,13 @@ class StatusPanelsIT extends DashboardFixture {
     }
 
     @Test
+    void warnsOfFilesInTooFewZones() throws InterruptedException {
+        api.setReply("getClusterStatus", "{zone_violation_count: 85, nodes: []}");
+        openDashboard();
+        browser.awaitText("#summary .warning", "Files in too few zones85");
+    }
+
+    @Test
     void marksPanelsAsOutOfDateWhileTheServingNodeIsHung() throws Exception {
         openDashboard();
         browser.awaitText("#summary .good", "Workers up");

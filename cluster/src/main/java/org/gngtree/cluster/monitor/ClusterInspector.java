@@ -39,16 +39,26 @@ public final class ClusterInspector {
         Map<String, Integer> blobCounts = new HashMap<>();
         int underReplicatedCount = 0;
         int unavailableCount = 0;
+        int zoneViolationCount = 0;
         for (Blob blob : catalog.blobs().values()) {
             blob.replicas().forEach(worker -> blobCounts.merge(worker, 1, Integer::sum));
-            underReplicatedCount += placement.isSufficient(health.listConfirmedReplicas(blob)) ? 0 : 1;
+            List<String> confirmed = health.listConfirmedReplicas(blob);
+            boolean isSufficient = placement.isSufficient(confirmed);
+            underReplicatedCount += isSufficient ? 0 : 1;
+            // A replica that is merely unreachable is no violation, and one that is still being fetched ends none.
+            zoneViolationCount += placement.isSpread(isSufficient ? confirmed : blob.replicas()) ? 0 : 1;
             unavailableCount += health.isReadable(blob) ? 0 : 1;
         }
         List<ClusterStatus.Node> nodes = catalog.members().values().stream()
                 .map(member -> describeMember(leadership, member, blobCounts, pendingNodes))
                 .toList();
         return new ClusterStatus(
-                node.getName(), placement.getReplicaCount(), nodes, underReplicatedCount, unavailableCount);
+                node.getName(),
+                placement.getReplicaCount(),
+                nodes,
+                underReplicatedCount,
+                unavailableCount,
+                zoneViolationCount);
     }
 
     /** Returns the nodes that still have neither sent a heartbeat in this term nor timed out. */

@@ -1,15 +1,17 @@
 package org.gngtree.cluster.storage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,16 +24,26 @@ import org.gngtree.cluster.config.NodeDescriptor;
  * <p>The workers are sorted by zone and name and cut into one stratum per replica. A copyset takes one worker from each
  * stratum, so it spans zones and never consists of neighbouring names. Each of {@link #PERMUTATION_COUNT} shuffles of
  * the strata puts a worker into one copyset. See journal/catalog-and-placement.md for the loss probability.
+ *
+ * <p>A write is <em>sufficient</em> in two zones, so that it succeeds while one is down. A file is <em>spread</em> once each
+ * replica has its own zone, as far as the zones allow; repair adds the missing ones. See journal/zone-spread.md.
  */
 public final class Placement {
     public static final int MAX_REPLICA_COUNT = 3;
 
     private static final int PERMUTATION_COUNT = 2;
 
+    /** The multiple of the average number of replicas that the spread may put on the workers of a small zone. */
+    static final int MAX_LOAD_FACTOR = 3;
+
+    /** The workers that a new file tries for a missing zone. Each costs a straggler timeout if that zone is unreachable. */
+    private static final int MAX_SPREAD_CANDIDATE_COUNT = 2;
+
     private final Map<String, String> zones = new HashMap<>();
     private final List<List<String>> permutations = new ArrayList<>();
     private final int replicaCount;
-    private final boolean hasSeveralZones;
+    private final int minZoneCount;
+    private final int spreadZoneCount;
 
     /** Creates the placement over those of {@code members} that accept data. */
     public Placement(Collection<Member> members, int initialWorkerCount) {
@@ -46,7 +58,8 @@ public final class Placement {
                 .map(NodeDescriptor::name)
                 .toList();
         replicaCount = Math.clamp(Math.max(initialWorkerCount, workers.size()), 1, MAX_REPLICA_COUNT);
-        hasSeveralZones = spansZones(workers);
+        minZoneCount = Math.min(2, collectZones(workers).size());
+        spreadZoneCount = Math.clamp(countAttainableZones(workers), minZoneCount, replicaCount);
         for (int seed = 0; seed < PERMUTATION_COUNT; seed++) {
             permutations.add(interleaveStrata(workers, new Random(seed)));
         }
@@ -58,27 +71,55 @@ public final class Placement {
 
     /** Returns whether {@code holders} are enough replicas, in two zones if the cluster has two. */
     public boolean isSufficient(Collection<String> holders) {
-        return holders.size() >= replicaCount && (!hasSeveralZones || spansZones(holders));
+        return holders.size() >= replicaCount && collectZones(holders).size() >= minZoneCount;
+    }
+
+    /** Returns whether {@code holders} are in as many zones as the replicas of a file should be. */
+    public boolean isSpread(Collection<String> holders) {
+        return collectZones(holders).size() >= spreadZoneCount;
     }
 
     /**
      * Returns a worker to add to the insufficient {@code holders}: a copyset peer of the first holder if one is
-     * eligible, and otherwise a substitute that {@code sequenceNumber} spreads over the cluster.
+     * eligible, and otherwise a substitute that {@code sequenceNumber} spreads over the cluster. It prefers a worker that
+     * keeps the spread attainable.
      *
      * @param sequenceNumber consecutive values alternate between the copysets of a worker
      */
     public Optional<String> chooseTarget(List<String> holders, int sequenceNumber, Predicate<String> isEligible) {
+        // These substitutes depend on the permutation alone, so that uneven zones add few copysets.
+        Stream<String> spreadCandidates = streamCandidates(holders, sequenceNumber % PERMUTATION_COUNT, spreadZoneCount)
+                .distinct()
+                .limit(MAX_SPREAD_CANDIDATE_COUNT);
+        return Stream.concat(spreadCandidates, streamCandidates(holders, sequenceNumber, minZoneCount))
+                .filter(isEligible)
+                .findFirst();
+    }
+
+    /** Returns the zones of the members among {@code workers}. */
+    Set<String> collectZones(Collection<String> workers) {
+        Set<String> workerZones = new HashSet<>();
+        for (String worker : workers) {
+            String zone = zones.get(worker);
+            if (zone != null) {
+                workerZones.add(zone);
+            }
+        }
+        return workerZones;
+    }
+
+    /** Returns, in order of preference, the further workers with which {@code holders} can still reach {@code zoneCount} zones. */
+    private Stream<String> streamCandidates(List<String> holders, int sequenceNumber, int zoneCount) {
         List<String> permutation = permutations.get(Math.floorMod(sequenceNumber, PERMUTATION_COUNT));
         int anchor = holders.isEmpty() ? -1 : permutation.indexOf(holders.getFirst());
         long offset = Integer.toUnsignedLong((sequenceNumber + 31 * holders.hashCode()) * 0x9E3779B9) >>> 8;
         Stream<String> substitutes = IntStream.range(0, permutation.size())
                 .mapToObj(index -> permutation.get((int) ((offset + index) % permutation.size())));
-        boolean needsNewZone = holders.size() >= replicaCount - 1 && hasSeveralZones && !spansZones(holders);
+        Set<String> holderZones = collectZones(holders);
+        boolean needsNewZone = zoneCount - holderZones.size() >= Math.max(1, replicaCount - holders.size());
         return Stream.concat(listCopysetPeers(permutation, anchor), substitutes)
-                .filter(worker -> !holders.contains(worker) && isEligible.test(worker))
-                .filter(worker -> !needsNewZone
-                        || holders.stream().noneMatch(holder -> Objects.equals(zones.get(holder), zones.get(worker))))
-                .findFirst();
+                .filter(worker -> !holders.contains(worker))
+                .filter(worker -> !needsNewZone || !holderZones.contains(zones.get(worker)));
     }
 
     /** The last copyset absorbs the remainder of the workers and is used as a ring, which keeps the load even. */
@@ -104,20 +145,41 @@ public final class Placement {
             }
             start += size;
         }
+        if (spreadZoneCount == MAX_REPLICA_COUNT) {
+            separateZones(Arrays.asList(interleaved));
+        }
         return List.of(interleaved);
     }
 
-    /** Returns whether the members among {@code workers} are in at least two zones. */
-    private boolean spansZones(Collection<String> workers) {
-        String firstZone = null;
-        for (String worker : workers) {
-            String zone = zones.get(worker);
-            if (firstZone == null) {
-                firstZone = zone;
-            } else if (zone != null && !zone.equals(firstZone)) {
-                return true;
+    /** A zone that lies in two strata can occur twice in a copyset. Exchanges such a worker with another of its stratum. */
+    private void separateZones(List<String> permutation) {
+        int end = permutation.size() - permutation.size() % replicaCount;
+        for (int index = 0; index < end; index++) {
+            for (int other = index % replicaCount;
+                    other < end && repeatsZone(permutation, index, index);
+                    other += replicaCount) {
+                if (!repeatsZone(permutation, index, other) && !repeatsZone(permutation, other, index)) {
+                    Collections.swap(permutation, index, other);
+                }
             }
         }
-        return false;
+    }
+
+    /** Returns whether the worker at {@code sourceIndex} would share its zone with a copyset peer at {@code targetIndex}. */
+    private boolean repeatsZone(List<String> permutation, int sourceIndex, int targetIndex) {
+        int start = targetIndex - targetIndex % replicaCount;
+        List<String> peers = new ArrayList<>(permutation.subList(start, start + replicaCount));
+        peers.remove(targetIndex - start);
+        return collectZones(peers).contains(zones.get(permutation.get(sourceIndex)));
+    }
+
+    /** Sums, over the zones, the fraction of all files that a zone can hold within {@link #MAX_LOAD_FACTOR}. */
+    private long countAttainableZones(List<String> workers) {
+        Map<String, Integer> zoneSizes = new HashMap<>();
+        workers.forEach(worker -> zoneSizes.merge(zones.get(worker), 1, Integer::sum));
+        return zoneSizes.values().stream()
+                        .mapToLong(zoneSize -> Math.min(workers.size(), MAX_LOAD_FACTOR * replicaCount * zoneSize))
+                        .sum()
+                / Math.max(1, workers.size());
     }
 }

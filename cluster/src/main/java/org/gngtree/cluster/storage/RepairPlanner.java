@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -14,10 +13,11 @@ import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.Leadership;
 
 /**
- * Keeps every blob at its replica count, on the leader. It only edits replica lists; the workers fetch and delete.
+ * Keeps every blob at its replica count and spread over zones, on the leader. It only edits replica lists; the workers
+ * fetch and delete.
  *
- * <p>A worker is added when the viable replicas are too few. A worker is dropped only once enough others have
- * confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
+ * <p>A worker is added when the viable replicas are too few or lack a zone. A worker is dropped only once all viable replicas
+ * have confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
  * the copies on workers that were dropped or removed earlier become replicas again. Repair does not wait for builds.
  *
  * <p>A worker deletes a row file with its index file. While an input chunk has no confirmed replica, the row files may be the last
@@ -28,7 +28,6 @@ public final class RepairPlanner {
 
     private final Leadership leadership;
     private final BlobReplicator replicator;
-    private int sequenceNumber;
 
     public RepairPlanner(Leadership leadership, BlobReplicator replicator) {
         this.leadership = leadership;
@@ -40,10 +39,11 @@ public final class RepairPlanner {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
+        RepairTargets targets = new RepairTargets(health, placement);
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
         Map<Long, Boolean> inputConfirmations = new HashMap<>();
         for (Blob blob : catalog.blobs().values()) {
-            List<String> replicas = planReplicas(health, placement, blob);
+            List<String> replicas = planReplicas(health, placement, targets, blob);
             boolean mayDropLastRows = !replicas.containsAll(blob.replicas())
                     && BlobKind.INDEX.matchesName(blob.name())
                     && !inputConfirmations.computeIfAbsent(
@@ -67,49 +67,39 @@ public final class RepairPlanner {
                         .isEmpty());
     }
 
-    private List<String> planReplicas(ReplicaHealth health, Placement placement, Blob blob) {
-        List<String> confirmed = health.listConfirmedReplicas(blob);
-        int confirmedCount = confirmed.size();
-        confirmed.removeIf(worker -> !health.acceptsData(worker));
-        if (placement.isSufficient(confirmed)) {
-            return dropSurplusReplicas(placement, confirmed);
-        }
+    private static List<String> planReplicas(
+            ReplicaHealth health, Placement placement, RepairTargets targets, Blob blob) {
         List<String> adopted = health.isReadable(blob) ? List.of() : health.listUnlistedHolders(blob);
         if (!adopted.isEmpty()) {
             return Stream.concat(blob.replicas().stream(), adopted.stream()).toList();
         }
-        if (confirmedCount == 0
+        List<String> confirmed = health.listConfirmedReplicas(blob);
+        if (confirmed.isEmpty()
                 && BlobKind.fromName(blob.name()).getReplication() == BlobKind.Replication.IRREPLACEABLE) {
             return blob.replicas();
         }
-        return addMissingReplicas(health, placement, blob);
+        List<String> viable = new ArrayList<>(blob.replicas());
+        viable.removeIf(worker -> !health.isViable(worker, blob));
+        List<String> added = targets.assignTargets(blob, viable);
+        if (!added.isEmpty()) {
+            return Stream.concat(blob.replicas().stream(), added.stream()).toList();
+        }
+        return confirmed.containsAll(viable) && placement.isSufficient(viable)
+                ? dropSurplusReplicas(placement, viable)
+                : blob.replicas();
     }
 
+    /** Keeps the first replica of each zone before a second of any. The first of all, which has the row file, always stays. */
     private static List<String> dropSurplusReplicas(Placement placement, List<String> confirmed) {
         List<String> kept = confirmed;
         for (int index = kept.size() - 1; index >= 0 && kept.size() > placement.getReplicaCount(); index--) {
             List<String> others = new ArrayList<>(kept);
             others.remove(index);
-            if (placement.isSufficient(others)) {
+            if (placement.collectZones(others).size()
+                    >= Math.min(placement.collectZones(kept).size(), placement.getReplicaCount())) {
                 kept = others;
             }
         }
         return kept;
-    }
-
-    private List<String> addMissingReplicas(ReplicaHealth health, Placement placement, Blob blob) {
-        List<String> viable = new ArrayList<>(blob.replicas());
-        viable.removeIf(worker -> !health.isViable(worker, blob));
-        List<String> replicas = new ArrayList<>(blob.replicas());
-        while (!placement.isSufficient(viable)) {
-            Optional<String> target = placement.chooseTarget(
-                    viable, sequenceNumber++, worker -> !replicas.contains(worker) && health.hasSpaceFor(worker, blob));
-            if (target.isEmpty()) {
-                break;
-            }
-            viable.add(target.get());
-            replicas.add(target.get());
-        }
-        return replicas;
     }
 }

@@ -103,6 +103,10 @@ public final class ReplicaHealth {
                 && (!reportsMissing(worker, blob) || hasSpaceFor(worker, blob));
     }
 
+    boolean isAlive(String worker) {
+        return getState(worker).heartbeat() != null;
+    }
+
     boolean acceptsData(String worker) {
         return getState(worker).acceptsData();
     }

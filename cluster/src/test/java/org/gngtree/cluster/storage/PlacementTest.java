@@ -14,6 +14,7 @@ import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
@@ -48,6 +49,43 @@ class PlacementTest {
                                 .map(name -> parseIndex(name) % zoneCount)
                                 .distinct())
                         .hasSizeGreaterThanOrEqualTo(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3", "7, 3", "8, 3", "20, 4", "20, 7", "400, 3", "400, 4", "400, 5"})
+    void givesEachReplicaItsOwnZoneWithFewCopysets(int workerCount, int zoneCount) {
+        Set<Set<String>> copysets = new HashSet<>(placeTwoBlobsPerWorker(workerCount, zoneCount));
+
+        assertThat(copysets)
+                .allSatisfy(copyset -> assertThat(copyset)
+                        .extracting(name -> parseIndex(name) % zoneCount)
+                        .doesNotHaveDuplicates());
+        // In each of two permutations, the last copyset is a ring of up to five triples.
+        assertThat(copysets).hasSizeLessThanOrEqualTo(2 * (workerCount / 3 + 4));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, false", "9, true"})
+    void requiresNoReplicaInAZoneWithLessThanANinthOfTheWorkers(int otherWorkerCount, boolean expectedSpread) {
+        List<Member> members = new ArrayList<>(createWorkers(otherWorkerCount, 2));
+        members.add(new Member(new NodeDescriptor("worker-99", NodeRole.WORKER, "small", "", ""), 1, false));
+
+        assertThat(new Placement(members, 3).isSpread(List.of("worker-0", "worker-1", "worker-2")))
+                .isEqualTo(expectedSpread);
+    }
+
+    @Test
+    void triesAnotherWorkerOfTheMissingZoneAndThenAcceptsTwoZones() {
+        Placement placement = new Placement(createWorkers(6, 3), 6);
+        List<String> holders = List.of("worker-0", "worker-1");
+
+        for (int sequenceNumber = 0; sequenceNumber < 20; sequenceNumber++) {
+            assertThat(placement.chooseTarget(holders, sequenceNumber, name -> !name.equals("worker-2")))
+                    .contains("worker-5");
+            assertThat(placement.chooseTarget(holders, sequenceNumber, name -> parseIndex(name) % 3 != 2))
+                    .get()
+                    .isIn("worker-3", "worker-4");
+        }
     }
 
     @Test

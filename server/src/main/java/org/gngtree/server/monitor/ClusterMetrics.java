@@ -53,6 +53,10 @@ final class ClusterMetrics {
                 cluster.underReplicatedBlobCount());
         gauges.addValue(
                 "gngtree.blobs.unavailable", "Files with no replica on a live worker", cluster.unavailableBlobCount());
+        gauges.addValue(
+                "gngtree.blobs.zone.violations",
+                "Files whose replicas are in too few zones",
+                cluster.zoneViolationCount());
         for (ClusterStatus.Node node : cluster.nodes()) {
             String[] tags = {"node", node.name(), "role", formatConstant(node.role())};
             if (!node.heartbeatPending()) {

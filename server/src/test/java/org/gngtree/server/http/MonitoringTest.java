@@ -100,7 +100,7 @@ class MonitoringTest {
         var worker = new ClusterStatus.Node("worker-0", NodeRole.WORKER, "a", "", false, false, false, 4, 5000);
         var pendingWorker = new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0);
         fixture.results.put(
-                "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1));
+                "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1, 7));
         fixture.results.put(
                 "listDatasets",
                 List.of(new DatasetStatus(
@@ -134,6 +134,7 @@ class MonitoringTest {
                         "gngtree_schedule_failed{dataset=\"d\"} 1.0",
                         "gngtree_schedule_overdue{dataset=\"d\"} 1.0",
                         "gngtree_blobs_under_replicated 2.0",
+                        "gngtree_blobs_zone_violations 7.0",
                         "gngtree_member_alive{node=\"worker-0\",role=\"worker\"} 0.0",
                         "gngtree_member_usable_disk_bytes{node=\"worker-0\",role=\"worker\"} 5000.0")
                 .doesNotContain("alive{node=\"worker-1", "disk_bytes{node=\"worker-1")

@@ -1,0 +1,110 @@
+package org.gngtree.cluster.storage;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.gngtree.cluster.catalog.Blob;
+
+/**
+ * Chooses the workers that receive the new replicas of one repair pass: in a zone that the file lacks, and there the worker
+ * with the fewest assigned bytes. An empty worker therefore takes over the files of the worker that it replaces.
+ */
+final class RepairTargets {
+    /** Paces the copies that only improve the spread, so that the first worker of a zone to return does not get them all. */
+    private static final int MAX_SPREAD_COPIES_PER_WORKER = 4;
+
+    private final ReplicaHealth health;
+    private final Placement placement;
+
+    /** Only live workers are listed, so that a pass does not visit every worker of a failed zone for every file. */
+    private final Map<String, List<String>> workersByZone = new TreeMap<>();
+
+    /** Filled at its first use, because most passes choose no target. */
+    private final Map<String, Long> assignedBytes = new HashMap<>();
+
+    private final Map<String, Integer> addedReplicaCounts = new HashMap<>();
+    private final long maxWorkerBytes;
+
+    RepairTargets(ReplicaHealth health, Placement placement) {
+        this.health = health;
+        this.placement = placement;
+        health.getCatalog().members().forEach((name, member) -> {
+            if (member.acceptsData() && health.isAlive(name)) {
+                workersByZone
+                        .computeIfAbsent(member.descriptor().zone(), _ -> new ArrayList<>())
+                        .add(name);
+            }
+        });
+        long blobBytes = health.getCatalog().blobs().values().stream()
+                .mapToLong(Blob::size)
+                .sum();
+        int workerCount = workersByZone.values().stream().mapToInt(List::size).sum();
+        maxWorkerBytes = blobBytes * placement.getReplicaCount() * Placement.MAX_LOAD_FACTOR / Math.max(1, workerCount);
+    }
+
+    /** Returns further workers for {@code blob}, which add the zones and replicas that {@code viableReplicas} lack. */
+    List<String> assignTargets(Blob blob, List<String> viableReplicas) {
+        List<String> holders = new ArrayList<>(viableReplicas);
+        while (true) {
+            Optional<String> target =
+                    placement.isSpread(holders) ? Optional.empty() : findTargetInNewZone(blob, holders);
+            if (target.isEmpty() && holders.size() < placement.getReplicaCount()) {
+                target = findTarget(blob, holders, Set.of(), _ -> true);
+            }
+            if (target.isEmpty()) {
+                return holders.subList(viableReplicas.size(), holders.size());
+            }
+            holders.add(target.get());
+            addedReplicaCounts.merge(target.get(), 1, Integer::sum);
+            assignedBytes.put(target.get(), getAssignedBytes(target.get()) + blob.size());
+        }
+    }
+
+    /** A second zone is needed at any cost. A third must not overload the few workers that a failing zone has left. */
+    private Optional<String> findTargetInNewZone(Blob blob, List<String> holders) {
+        Set<String> holderZones = placement.collectZones(holders);
+        if (holderZones.size() < 2) {
+            return findTarget(blob, holders, holderZones, _ -> true);
+        }
+        boolean isUrgent = holders.size() < placement.getReplicaCount();
+        List<String> unlistedHolders = health.listUnlistedHolders(blob);
+        return findTarget(
+                blob,
+                holders,
+                holderZones,
+                worker -> getAssignedBytes(worker) < maxWorkerBytes
+                        && (isUrgent
+                                || unlistedHolders.contains(worker)
+                                || addedReplicaCounts.getOrDefault(worker, 0) < MAX_SPREAD_COPIES_PER_WORKER));
+    }
+
+    /** Prefers a worker that still has a copy of {@code blob}, which saves the transfer. */
+    private Optional<String> findTarget(
+            Blob blob, List<String> holders, Set<String> excludedZones, Predicate<String> isEligible) {
+        List<String> unlistedHolders = health.listUnlistedHolders(blob);
+        return workersByZone.entrySet().stream()
+                .filter(entry -> !excludedZones.contains(entry.getKey()))
+                .flatMap(entry -> entry.getValue().stream())
+                .filter(isEligible)
+                .filter(worker -> !holders.contains(worker)
+                        && !blob.replicas().contains(worker)
+                        && health.hasSpaceFor(worker, blob))
+                .min(Comparator.comparing((String worker) -> !unlistedHolders.contains(worker))
+                        .thenComparingLong(this::getAssignedBytes));
+    }
+
+    private long getAssignedBytes(String worker) {
+        if (assignedBytes.isEmpty()) {
+            for (Blob blob : health.getCatalog().blobs().values()) {
+                blob.replicas().forEach(replica -> assignedBytes.merge(replica, blob.size(), Long::sum));
+            }
+        }
+        return assignedBytes.computeIfAbsent(worker, _ -> 0L);
+    }
+}
