@@ -17,7 +17,7 @@ import org.gngtree.system.history.Operation;
  * version and ends soon after the commit, so it suits clusters whose disks and time are scarce.
  */
 public final class RebuildWorkload implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_POLL_INTERVAL_MILLIS = 250;
     private static final Duration VERIFY_INTERVAL = Duration.ofSeconds(5);
 
     private final Session session;
@@ -64,8 +64,9 @@ public final class RebuildWorkload implements AutoCloseable {
         submissions.add(submission);
         BuildStatus build = submission.parseRequiredReply(BuildStatus.class);
         stageListener.accept("submitted build " + build.id());
-        while (!build.state().isFinal()) {
-            Thread.sleep(POLL_INTERVAL);
+        // The interval grows from 1 ms, so that a build of a second has enough readings for MONOTONIC_PROGRESS.
+        for (int pollCount = 1; !build.state().isFinal(); pollCount++) {
+            Thread.sleep(Math.min(pollCount, MAX_POLL_INTERVAL_MILLIS));
             String previousPhase = build.phase();
             build = client.callUntilDecided(session.requests().getBuild(build.id()))
                     .parseRequiredReply(BuildStatus.class);

@@ -37,7 +37,7 @@ class HistoryScriptIT {
         Path log = directory.resolve("recorder.log");
         try (StartedCluster cluster = new StartedCluster(Cli.DEFAULT, directory, 4)) {
             Cli cli = cluster.getCli();
-            cli.runCommand("dataset", "generate", "prints", "--count=1000000", "--distribution=balanced", "--seed=3");
+            cli.runCommand("dataset", "generate", "prints", "--count=500000", "--distribution=balanced", "--seed=3");
             cli.runCommand("build", "submit", "prints", "--seed=5", "--leaf-size=500", "--wait");
             long workerPid = cluster.restartNodes().getLast().required("pid").asLong();
             Function<Integer, Object[]> arguments = seed -> new Object[] {
@@ -45,11 +45,11 @@ class HistoryScriptIT {
                 "--endpoint=" + String.join(",", cluster.getEndpoints()),
                 "--output=" + history,
                 "--dataset=prints",
-                "--rows=1000000",
+                "--rows=500000",
                 "--distribution=balanced",
                 "--seed=" + seed
             };
-            assertThat(SCRIPT.tryCommand(arguments.apply(4)).errors()).contains("other values in row 999999");
+            assertThat(SCRIPT.tryCommand(arguments.apply(4)).errors()).contains("other values in row 499999");
 
             Process recorder = SCRIPT.createProcess(arguments.apply(3))
                     .redirectError(log.toFile())
@@ -57,6 +57,9 @@ class HistoryScriptIT {
             try {
                 Waiting.waitUntil("the submission", () -> Files.readString(log).contains("submitted build"));
                 ProcessHandle.of(workerPid).orElseThrow().destroyForcibly();
+                assertThat(Files.readString(log))
+                        .as("the recorder's log at the kill")
+                        .doesNotContain("phase committed");
                 assertThat(recorder.waitFor(Waiting.TIMEOUT))
                         .as("the recorder ends")
                         .isTrue();
