@@ -100,10 +100,7 @@ class LostHistoryTest {
             runBuild();
 
             workerSyncDelay = Duration.ofMillis(500);
-            restartNodes(node -> !node.isWorker(), () -> {
-                restoreLog.run();
-                deleteMarkers(node -> !node.isWorker());
-            });
+            restoreCoordinators(restoreLog);
             SimulatedNode receiver = scripted.cluster.getNode(receiverName);
             while (receiver.findApi() == null) {
                 scripted.client.sleep(Duration.ofMillis(1));
@@ -137,6 +134,37 @@ class LostHistoryTest {
                     api -> api.submitBuild(DATASET, new BuildRequest(700L, null, 64), null));
 
             assertThat(status.seed()).isEqualTo(700);
+        });
+    }
+
+    /** The workers, which alone have applied the lost revisions, are down when the next leader is elected. */
+    @ParameterizedTest(name = "all coordinators restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void laterLeaderRemembersTheLoss(boolean restartsAllCoordinators) {
+        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            runBuild();
+            Runnable restoreLatestLog = scripted.cluster.backUpLog();
+            restoreCoordinators(restoreLog);
+            scripted.client.sleep(Duration.ofMinutes(1));
+
+            List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
+            workers.forEach(worker -> worker.getMachine().killProcess());
+            for (SimulatedNode coordinator : scripted.cluster.listNodes(node -> !node.isWorker())) {
+                restartNodes(node -> restartsAllCoordinators ? !node.isWorker() : node.equals(coordinator), () -> {});
+                scripted.client.sleep(Duration.ofMinutes(1));
+                assertThat(findErrorCode(coordinator, api -> api.setRetention(DATASET, 5, null)))
+                        .contains(ErrorCode.RECOVERY_REQUIRED);
+            }
+
+            restoreCoordinators(restoreLatestLog);
+            workers.forEach(scripted.cluster::startNode);
+            scripted.convergence.awaitNodes();
+            assertThat(scripted.client.callWithRetries("list builds", ClusterApi::listBuilds))
+                    .extracting(BuildStatus::state)
+                    .containsExactly(BuildState.COMMITTED);
         });
     }
 
@@ -236,6 +264,13 @@ class LostHistoryTest {
         }
     }
 
+    private void restoreCoordinators(Runnable restoreLog) {
+        restartNodes(node -> !node.isWorker(), () -> {
+            restoreLog.run();
+            deleteMarkers(node -> !node.isWorker());
+        });
+    }
+
     private void restartNodes(Predicate<SimulatedNode> filter, Runnable whileStopped) {
         List<SimulatedNode> nodes = scripted.cluster.listNodes(filter);
         nodes.forEach(node -> node.getMachine().cutPower());
@@ -274,7 +309,9 @@ class LostHistoryTest {
     private Set<String> listVersionFiles() {
         return scripted.cluster.getNodes().stream()
                 .flatMap(node -> node.getMachine().getDisk().getFiles().keySet().stream())
-                .filter(name -> BlobKind.INDEX.matchesName(name) || BlobKind.MANIFEST.matchesName(name))
+                .filter(name -> BlobKind.INDEX.matchesName(name)
+                        || BlobKind.ROWS.matchesName(name)
+                        || BlobKind.MANIFEST.matchesName(name))
                 .collect(Collectors.toSet());
     }
 }

@@ -27,6 +27,7 @@ import org.pcollections.TreePMap;
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key
  * @param tombstones the deleted datasets, by name
+ * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  */
 public record Catalog(
         long revision,
@@ -39,7 +40,8 @@ public record Catalog(
         SortedMap<Long, Build> builds,
         SortedMap<String, Blob> blobs,
         SortedMap<String, IdempotentResult> idempotentResults,
-        SortedMap<String, Dataset.Tombstone> tombstones) {
+        SortedMap<String, Dataset.Tombstone> tombstones,
+        @Nullable RequireRecovery requiredRecovery) {
 
     static final int MAX_LEADER_COUNT = 1024;
 
@@ -54,7 +56,8 @@ public record Catalog(
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
-            TreePMap.empty());
+            TreePMap.empty(),
+            null);
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
     public Catalog {
@@ -86,6 +89,11 @@ public record Catalog(
         }
         return position.revision() <= lastRevision
                 && (position.leaderId() == 0 || leaderStarts.size() == MAX_LEADER_COUNT);
+    }
+
+    /** Returns the recorded loss of commands that forbids a leader of {@code leaderEpoch} to serve requests. */
+    public Optional<RequireRecovery> findRequiredRecovery(long leaderEpoch) {
+        return Optional.ofNullable(requiredRecovery).filter(recovery -> leaderEpoch <= recovery.epoch());
     }
 
     public Dataset requireDataset(String name) {

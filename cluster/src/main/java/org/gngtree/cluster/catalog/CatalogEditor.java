@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /** Accumulates the changes of one command. They take effect only if the command does not throw. */
@@ -21,6 +22,7 @@ public final class CatalogEditor {
     private TreePMap<String, Blob> blobs;
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
     private TreePMap<String, Dataset.Tombstone> tombstones;
+    private @Nullable RequireRecovery requiredRecovery;
 
     CatalogEditor(Catalog base, long term) {
         this.base = base;
@@ -33,6 +35,7 @@ public final class CatalogEditor {
         blobs = TreePMap.fromSortedMap(base.blobs());
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
         tombstones = TreePMap.fromSortedMap(base.tombstones());
+        requiredRecovery = base.requiredRecovery();
     }
 
     /** Returns the catalog as it was before the command. */
@@ -52,7 +55,12 @@ public final class CatalogEditor {
                 builds,
                 blobs,
                 idempotentResults,
-                tombstones);
+                tombstones,
+                requiredRecovery);
+    }
+
+    void setRequiredRecovery(RequireRecovery recovery) {
+        requiredRecovery = recovery;
     }
 
     private List<HistoryPosition> listLeaderStarts(long leaderId) {

@@ -32,7 +32,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
     @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
     @JsonSubTypes.Type(ReplaceShard.class),
-    @JsonSubTypes.Type(AgeHistory.class)
+    @JsonSubTypes.Type(AgeHistory.class),
+    @JsonSubTypes.Type(RequireRecovery.class)
 })
 public interface Command {
     /**

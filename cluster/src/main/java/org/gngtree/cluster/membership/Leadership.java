@@ -51,8 +51,8 @@ public final class Leadership {
         this.term = term;
         this.epoch = term / ReplicatedLog.TERMS_PER_EPOCH;
         this.leaderId = node.scheduler().getRandomLong() | 1;
-        this.historyGuard =
-                new HistoryGuard(node, epoch, stateMachine::getCatalog, () -> awaitLog(log.awaitReadBarrier()));
+        this.historyGuard = new HistoryGuard(
+                node, epoch, stateMachine::getCatalog, () -> awaitLog(log.awaitReadBarrier()), this::commitCommand);
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         this.updateThrottle = new UpdateThrottle(node.scheduler());

@@ -96,10 +96,10 @@ public final class SimulatedCluster {
 
     /** Returns an action that resets the log to its present state. The coordinators must be stopped when it runs. */
     public Runnable backUpLog() {
-        int entryCount = logGroup.getCommitIndex();
+        Runnable restoreLog = logGroup.backUpLog();
         byte[] snapshot = committedState.createSnapshot();
         return () -> {
-            logGroup.truncateLog(entryCount);
+            restoreLog.run();
             committedState.restoreSnapshot(snapshot);
         };
     }

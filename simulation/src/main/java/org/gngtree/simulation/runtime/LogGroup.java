@@ -63,19 +63,31 @@ public final class LogGroup {
         leader = null;
     }
 
-    /** Loses the committed entries after the first {@code entryCount}, as restoring the disks of all stopped members does. */
-    public void truncateLog(int entryCount) {
+    /** Returns an action that resets the log to its present entries, as restoring the disks of all stopped members does. */
+    public Runnable backUpLog() {
+        List<Entry> entries = List.copyOf(committedEntries);
+        Map<Integer, byte[]> savedResults = new HashMap<>(results);
+        NavigableMap<Integer, byte[]> savedSnapshots = new TreeMap<>(snapshots);
+        return () -> {
+            clearLog();
+            committedEntries.addAll(entries);
+            results.putAll(savedResults);
+            snapshots.putAll(savedSnapshots);
+        };
+    }
+
+    private void clearLog() {
         leader = null;
         uncommittedEntries.clear();
-        committedEntries.subList(entryCount, committedEntries.size()).clear();
-        results.keySet().removeIf(index -> index >= entryCount);
-        snapshots.tailMap(entryCount, false).clear();
+        committedEntries.clear();
+        results.clear();
+        snapshots.clear();
     }
 
     /** Replaces each committed command, in log order, with what {@code rewriter} returns for its term and bytes. All members must be stopped. */
     public void rewriteLog(BiFunction<Long, byte[], byte[]> rewriter) {
         List<Entry> entries = List.copyOf(committedEntries);
-        truncateLog(0);
+        clearLog();
         entries.forEach(entry -> committedEntries.add(
                 new Entry(entry.term, rewriter.apply(entry.term, entry.command), entry.appender, entry.result)));
     }
