@@ -35,6 +35,7 @@ Every start is treated as a start from an old copy.
      beyond the first requires one more reply, and such logs are no majority.
    - All configured members replied, if every log is empty or the best log has a sole voter that has not caught up.
    - No two applied histories conflict, and no term belongs to a later epoch than the best log.
+   - Every *witness* that a log of the best epoch names replied: a member that has reported a conflict or a later epoch.
 3. **Fence** (`MemberStarter`). If a voter did not reply, poll again and make the members that reply move to the highest
    term plus two first. This costs one election, and happens only in groups above three.
 4. **Adopt.** Store the highest term, with the vote in it used up. The highest log position is the *vote floor*.
@@ -74,6 +75,8 @@ Two old copies are outside the guarantee, as are two processes with the same nam
 member records the index range and the leader process of the last 256 terms that it applied. It refuses to start beside a
 member whose ranges contradict its own, and exits if a poll, an entry or a snapshot does. The record is fsynced once a
 second, so a power loss can hide the last second. A directory of 0.1.0 has no record until its first start.
+Before it exits or waits, a member stores the name of that witness in `raft/witnesses`, which it deletes when it next joins.
+[fault-testing.md](fault-testing.md) has the failure that led to this.
 
 ### Forced recovery
 
@@ -114,7 +117,7 @@ leader lacks a committed entry, that no member replaces an applied one, and that
 members insufficient.
 
 It omits snapshots, polls whose replies have different ages, a second forced recovery, outdated copies of `cluster.json`,
-the leader ids of ranges, and liveness.
+the leader ids of ranges, witnesses, which only make fewer polls sufficient, and liveness.
 
 The first corrections passed all scenario tests. The model then found five more ways to lose an entry:
 
