@@ -156,7 +156,7 @@ class MemoryOverloadIT {
                 createQueries(2, "labelled/query", QueryRequest.createKnn(new float[] {7.25f}, 10)),
                 body -> ExpectedAnswer.assertResponse(body, expected));
         overload.runUntil(Duration.ofSeconds(IS_FULL_SIZE ? 60 : seconds), isDone);
-        assertThat(smallQueries.refusals()).isEmpty();
+        assertThat(smallQueries.refusedCount()).hasValue(0);
     }
 
     /** Each node receives two chunks at a time, and one worker stores them all. */

@@ -11,8 +11,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,12 +25,6 @@ import org.gngtree.api.Problem;
 
 /** Clients that repeat their requests. Every response must be right and complete, or else 503 {@code overloaded}. */
 final class OverloadClients implements AutoCloseable {
-    /**
-     * On fewer cores, the searches of all nodes leave no processor time to builds and large queries, which have the lowest
-     * priority. Queries may then time out, and each kind of request stops after the minimum duration once it was accepted.
-     */
-    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 8;
-
     private static final int SLOW_BYTES_PER_SECOND = 500_000;
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(200);
 
@@ -42,18 +34,15 @@ final class OverloadClients implements AutoCloseable {
     private final List<Future<?>> clients = new ArrayList<>();
     private final List<Outcomes> allOutcomes = new ArrayList<>();
     private volatile boolean isRunning = true;
-    private volatile boolean isDraining;
 
     /** Starts one client for each of {@code requests}. */
     Outcomes startClients(String description, List<HttpRequest> requests, Consumer<InputStream> bodyCheck) {
-        Outcomes outcomes = new Outcomes(description, new AtomicInteger(), new ConcurrentLinkedQueue<>());
+        Outcomes outcomes = new Outcomes(description, new AtomicInteger(), new AtomicInteger());
         allOutcomes.add(outcomes);
         for (HttpRequest request : requests) {
             clients.add(threads.submit(() -> {
                 while (isRunning) {
-                    if (!isDraining || outcomes.acceptedCount.get() == 0) {
-                        sendRequest(request, outcomes, bodyCheck);
-                    }
+                    sendRequest(request, outcomes, bodyCheck);
                     Thread.sleep(REQUEST_INTERVAL);
                 }
                 return true;
@@ -83,7 +72,6 @@ final class OverloadClients implements AutoCloseable {
                 && (System.nanoTime() - startNanoTime < minDuration.toNanos()
                         || allOutcomes.stream().anyMatch(outcomes -> outcomes.acceptedCount.get() == 0)
                         || !isDone.getAsBoolean())) {
-            isDraining = !HAS_SPARE_CORES && System.nanoTime() - startNanoTime >= minDuration.toNanos();
             Thread.sleep(REQUEST_INTERVAL);
         }
         isRunning = false;
@@ -109,20 +97,14 @@ final class OverloadClients implements AutoCloseable {
                 bodyCheck.accept(body);
             } else {
                 Problem problem = ApiJson.MAPPER.readValue(body, Problem.class);
-                boolean isTimeout = problem.status() == 503 && problem.detail().contains("timed out");
-                assertThat(problem.code().equals("overloaded") || (isTimeout && !HAS_SPARE_CORES))
+                assertThat(problem.code())
                         .as("%s: %s", outcomes.description, problem)
-                        .isTrue();
-                outcomes.refusals.add(problem.detail());
+                        .isEqualTo("overloaded");
+                outcomes.refusedCount.incrementAndGet();
             }
         }
     }
 
     /** The responses to one kind of request. */
-    record Outcomes(String description, AtomicInteger acceptedCount, Queue<String> refusals) {
-        @Override
-        public String toString() {
-            return "%s: %s accepted, %d refused".formatted(description, acceptedCount, refusals.size());
-        }
-    }
+    record Outcomes(String description, AtomicInteger acceptedCount, AtomicInteger refusedCount) {}
 }

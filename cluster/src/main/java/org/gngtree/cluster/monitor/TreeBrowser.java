@@ -52,12 +52,11 @@ public final class TreeBrowser {
         node.rpc()
                 .registerHandler(
                         DESCRIBE,
-                        request -> shards.useShards(
-                                List.of(request.blob().name()),
-                                open -> node.scheduler()
+                        request -> shards.useShard(
+                                request.blob().name(),
+                                shard -> node.scheduler()
                                         .runWork(
-                                                Scheduler.WorkClass.QUERY,
-                                                () -> describeSubtreeNode(open.getFirst(), request))));
+                                                Scheduler.WorkClass.QUERY, () -> describeSubtreeNode(shard, request))));
     }
 
     /** Describes the node at {@code path}, or the root if that is null or empty. */

@@ -51,7 +51,7 @@ public final class QueryWarmUp {
 
     private static Answer createAnswer(Query query, SplittableRandom random) {
         copyThroughCodec(
-                new SearchRequest(new BuildKey(1, 1), 1, List.of(new ShardQuery(query, 1, new BitSet()))),
+                new SearchRequest(new BuildKey(1, 1), 1, 1, List.of(new ShardQuery(query, 1, new BitSet()))),
                 SearchCodecs.REQUEST);
         ChunkRowService.warmUpEncoding(query);
         Hits part = new Hits(

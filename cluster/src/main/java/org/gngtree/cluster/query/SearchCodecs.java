@@ -13,7 +13,7 @@ import org.gngtree.core.search.SearchResult;
 
 /** The binary form of search messages, which are the most frequent ones in a cluster. */
 public final class SearchCodecs {
-    /** Layout: int64 build id, int64 content hash, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
+    /** Layout: int64 build id, int64 content hash, int64 request id, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
     /** Layout: int64 worker time, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
@@ -28,9 +28,10 @@ public final class SearchCodecs {
             fields.add(encodeShards(shardQuery.shards()));
         }
         ByteBuffer buffer = Codec.allocateBulk(
-                3 * Long.BYTES + request.shardQueries().size() * (Double.BYTES + 1) + sumSizes(fields));
+                4 * Long.BYTES + request.shardQueries().size() * (Double.BYTES + 1) + sumSizes(fields));
         buffer.putLong(request.build().id())
                 .putLong(request.build().contentHash())
+                .putLong(request.requestId())
                 .putLong(request.timeoutNanos());
         for (int index = 0; index < request.shardQueries().size(); index++) {
             ShardQuery shardQuery = request.shardQueries().get(index);
@@ -44,6 +45,7 @@ public final class SearchCodecs {
     private static SearchRequest decodeRequest(byte[] bytes) {
         ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
         BuildKey build = new BuildKey(buffer.getLong(), buffer.getLong());
+        long requestId = buffer.getLong();
         long timeoutNanos = buffer.getLong();
         List<ShardQuery> shardQueries = new ArrayList<>();
         while (buffer.hasRemaining()) {
@@ -52,7 +54,7 @@ public final class SearchCodecs {
             shardQueries.add(new ShardQuery(
                     Query.fromBytes(getField(buffer)), bound, decodeShards(getField(buffer)), replicaIndex));
         }
-        return new SearchRequest(build, timeoutNanos, shardQueries);
+        return new SearchRequest(build, requestId, timeoutNanos, shardQueries);
     }
 
     /** A list of indexes is smaller than a bit set, because a worker holds few of a version's shards. */

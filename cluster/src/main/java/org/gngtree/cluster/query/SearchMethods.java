@@ -16,20 +16,27 @@ public final class SearchMethods {
     public static final RpcMethod<SearchRequest, SearchReply> SEARCH_TO_LIMIT =
             defineSearch("query.search-to-limit", RpcMethod.Purpose.LARGE_QUERY);
 
-    /** A range query that compares more rows than this on one worker is large, which also bounds the reply. */
-    private static final int MAX_COMPARED_ROW_COUNT = 16_384;
+    /** Asks whether the searches of the request with the given id are progressing on a worker. */
+    public static final RpcMethod<Long, Boolean> CHECK_PROGRESS = defineCheck("query.check-progress");
 
-    /** The queries of a batch share four times that limit, down to this many rows each. */
-    private static final int MIN_COMPARED_ROW_LIMIT = 2048;
+    /** Asks whether a relay is making progress on the request with the given id. */
+    public static final RpcMethod<Long, Boolean> CHECK_RELAY = defineCheck("query.check-relay");
+
+    /** A range query with more hits on one worker is large: its answer needs reserved memory and the bulk connection. */
+    private static final int MAX_HIT_LIMIT = 16_384;
+
+    /** The queries of a batch share four times that limit, down to this many hits each. */
+    private static final int MIN_HIT_LIMIT = 2048;
 
     private SearchMethods() {}
 
-    /** Returns how many rows each range query of {@code request} may compare at the interactive priority. */
-    public static int getRowLimit(SearchRequest request) {
-        return Math.clamp(
-                4L * MAX_COMPARED_ROW_COUNT / request.shardQueries().size(),
-                MIN_COMPARED_ROW_LIMIT,
-                MAX_COMPARED_ROW_COUNT);
+    /** Returns the most hits that {@link #SEARCH} and {@link #RELAY} return for each range query of {@code request}. */
+    public static int getHitLimit(SearchRequest request) {
+        return Math.clamp(4L * MAX_HIT_LIMIT / request.shardQueries().size(), MIN_HIT_LIMIT, MAX_HIT_LIMIT);
+    }
+
+    private static RpcMethod<Long, Boolean> defineCheck(String name) {
+        return RpcMethod.define(name, RpcMethod.Purpose.QUERY, Deadline.MAX_TIMEOUT, Long.class, Boolean.class);
     }
 
     private static RpcMethod<SearchRequest, SearchReply> defineSearch(String name, RpcMethod.Purpose purpose) {

@@ -6,6 +6,7 @@ import org.gngtree.cluster.catalog.BuildKey;
 /**
  * All shard queries of one request for one worker or relay.
  *
+ * @param requestId identifies the client's request in {@link SearchMethods#CHECK_PROGRESS}
  * @param timeoutNanos how long the sender still waits; the worker then cancels the shard queries
  */
-public record SearchRequest(BuildKey build, long timeoutNanos, List<ShardQuery> shardQueries) {}
+public record SearchRequest(BuildKey build, long requestId, long timeoutNanos, List<ShardQuery> shardQueries) {}

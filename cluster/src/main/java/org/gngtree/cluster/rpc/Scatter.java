@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -41,6 +42,7 @@ public final class Scatter<I, R> {
     private @Nullable CompletableFuture<?> abortSignal;
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
+    private @Nullable ProgressCheck progressCheck;
 
     /**
      * Creates a scatter.
@@ -84,6 +86,15 @@ public final class Scatter<I, R> {
      */
     public Scatter<I, R> delayRepeatedHedging() {
         hedgesSubstitutesEarly = false;
+        return this;
+    }
+
+    /**
+     * Asks the node of a slow call before hedging it. A call that is progressing starts its delay anew, because a duplicate would cost
+     * as much. One whose node denies that, or does not reply within the policy's minimum delay, is hedged. Returns this scatter.
+     */
+    public Scatter<I, R> checkProgressWith(ProgressCheck check) {
+        progressCheck = check;
         return this;
     }
 
@@ -137,12 +148,27 @@ public final class Scatter<I, R> {
         CompletableFuture<R> startCall(String node, List<I> items);
     }
 
+    /** Asks a node whether it is making progress on the call whose end completes {@code callEnd}. */
+    @FunctionalInterface
+    public interface ProgressCheck {
+        CompletableFuture<Boolean> startCheck(String node, CompletableFuture<?> callEnd);
+    }
+
     private final class Group {
         private final String node;
         private final List<I> items;
         private final Set<String> excludedNodes;
         private final @Nullable Group parent;
-        private long startNanoTime;
+
+        /** Completes with the call, but does not retain its reply. */
+        private CompletableFuture<?> callEnd = new CompletableFuture<>();
+
+        /** When the call started, or its node last confirmed progress. */
+        private long progressNanoTime;
+
+        /** When the unconfirmed progress check counts as failed, if there is one. */
+        private OptionalLong checkEndNanoTime = OptionalLong.empty();
+
         private boolean holdsSlot;
         private final List<R> substituteReplies = new ArrayList<>();
         private int pendingSubstituteCount;
@@ -241,12 +267,15 @@ public final class Scatter<I, R> {
         }
 
         private void startGroup(Group group) {
-            group.startNanoTime = scheduler.getNanoTime();
+            long startNanoTime = scheduler.getNanoTime();
+            group.progressNanoTime = startNanoTime;
             groups.add(group);
+            CompletableFuture<R> call = callStarter.startCall(group.node, group.items);
+            group.callEnd = call.handle((_, _) -> true);
             mailbox.watchCall(
-                    callStarter.startCall(group.node, group.items),
+                    call,
                     reply -> {
-                        finishedNanos.add(scheduler.getNanoTime() - group.startNanoTime);
+                        finishedNanos.add(scheduler.getNanoTime() - startNanoTime);
                         coverGroup(group, List.of(reply));
                     },
                     error -> handleFailure(group, error));
@@ -341,13 +370,39 @@ public final class Scatter<I, R> {
             long delayNanos = hedgePolicy.getDelayNanos(finishedNanos, Math.min(topGroupCount, maxGroupCount));
             groups.removeIf(group -> group.isSubstituted || !group.isNeeded());
             for (Group group : List.copyOf(groups)) {
-                long elapsedNanos = nanoTime - group.startNanoTime;
+                long elapsedNanos = nanoTime - group.progressNanoTime;
+                boolean isOverdue = elapsedNanos > hedgePolicy.maxDelay().toNanos();
                 boolean mayHedgeEarly = hedgesSubstitutesEarly || group.excludedNodes.isEmpty();
-                if (elapsedNanos > hedgePolicy.maxDelay().toNanos()
-                        || (mayHedgeEarly && elapsedNanos > delayNanos && hedgeBudget.getAsBoolean())) {
+                if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
+                        && hasFailedProgressCheck(group, nanoTime)
+                        && (isOverdue || hedgeBudget.getAsBoolean())) {
                     substituteGroup(group);
                 }
             }
+        }
+
+        /** Starts a check unless one is running or has failed. */
+        private boolean hasFailedProgressCheck(Group group, long nanoTime) {
+            if (progressCheck == null) {
+                return true;
+            }
+            if (group.checkEndNanoTime.isEmpty()) {
+                group.checkEndNanoTime =
+                        OptionalLong.of(nanoTime + hedgePolicy.minDelay().toNanos());
+                mailbox.watchCall(
+                        progressCheck.startCheck(group.node, group.callEnd),
+                        isProgressing -> recordProgress(group, isProgressing),
+                        _ -> recordProgress(group, false));
+            }
+            return nanoTime - group.checkEndNanoTime.getAsLong() >= 0;
+        }
+
+        private void recordProgress(Group group, boolean isProgressing) {
+            long nanoTime = scheduler.getNanoTime();
+            if (isProgressing) {
+                group.progressNanoTime = nanoTime;
+            }
+            group.checkEndNanoTime = isProgressing ? OptionalLong.empty() : OptionalLong.of(nanoTime);
         }
     }
 }

@@ -43,17 +43,30 @@ public final class WorkerLatencies {
 
     /** Runs {@code call}, which sends {@code probeCount} probes to {@code worker}, and records its timing. */
     public <T> CompletableFuture<T> timeCall(String worker, int probeCount, Supplier<CompletableFuture<T>> call) {
+        return watchCall(worker, () -> sampleCall(probeCount, call));
+    }
+
+    /** Like {@link #timeCall}, for a call that may be slow on a healthy worker. */
+    public <T> CompletableFuture<T> sampleCall(int probeCount, Supplier<CompletableFuture<T>> call) {
         long startNanoTime = scheduler.getNanoTime();
-        progressByWorker.merge(
-                worker, new Progress(1, startNanoTime), (old, _) -> new Progress(old.pendingCount + 1, old.nanoTime));
-        return call.get().whenComplete((_, error) -> {
-            long nanoTime = scheduler.getNanoTime();
-            if (error == null) {
-                addSample((long) ((nanoTime - startNanoTime) / computeDelayFactor(probeCount)));
-            }
-            progressByWorker.computeIfPresent(
-                    worker, (_, old) -> old.pendingCount == 1 ? null : new Progress(old.pendingCount - 1, nanoTime));
+        return call.get().thenApply(reply -> {
+            addSample((long) ((scheduler.getNanoTime() - startNanoTime) / computeDelayFactor(probeCount)));
+            return reply;
         });
+    }
+
+    /** Runs {@code call}, and lets {@link #orderReplicas} avoid {@code worker} if it stays unanswered. */
+    public <T> CompletableFuture<T> watchCall(String worker, Supplier<CompletableFuture<T>> call) {
+        progressByWorker.merge(
+                worker,
+                new Progress(1, scheduler.getNanoTime()),
+                (old, _) -> new Progress(old.pendingCount + 1, old.nanoTime));
+        return call.get()
+                .whenComplete((_, _) -> progressByWorker.computeIfPresent(
+                        worker,
+                        (_, old) -> old.pendingCount == 1
+                                ? null
+                                : new Progress(old.pendingCount - 1, scheduler.getNanoTime())));
     }
 
     /** Returns whether the budget allows one more hedge, and charges it. */
@@ -66,9 +79,11 @@ public final class WorkerLatencies {
     /** Returns a policy whose delays grow with the median call, so that hedging does not multiply an overload. */
     public HedgePolicy createHedgePolicy(int probeCount) {
         double factor = computeDelayFactor(probeCount);
-        long maxDelayNanos = Math.clamp(4 * medianNanos, basePolicy.maxDelay().toNanos(), MAX_HEDGE_NANOS);
+        // Both delays derive from one reading, or a concurrent sample could make the minimum exceed the maximum.
+        long median = medianNanos;
+        long maxDelayNanos = Math.clamp(4 * median, basePolicy.maxDelay().toNanos(), MAX_HEDGE_NANOS);
         return new HedgePolicy(
-                Duration.ofNanos((long) (getMinDelayNanos() * factor)),
+                Duration.ofNanos((long) (computeMinDelayNanos(median) * factor)),
                 basePolicy.medianFactor(),
                 Duration.ofNanos((long) (maxDelayNanos * factor)));
     }
@@ -82,15 +97,15 @@ public final class WorkerLatencies {
         int responsiveCount = 0;
         for (String worker : replicas) {
             Progress progress = progressByWorker.get(worker);
-            boolean isStalled =
-                    progress != null && scheduler.getNanoTime() - progress.nanoTime > 2 * getMinDelayNanos();
+            boolean isStalled = progress != null
+                    && scheduler.getNanoTime() - progress.nanoTime > 2 * computeMinDelayNanos(medianNanos);
             ordered.add(isStalled ? ordered.size() : responsiveCount++, worker);
         }
         return ordered;
     }
 
-    private long getMinDelayNanos() {
-        return Math.clamp(2 * medianNanos, basePolicy.minDelay().toNanos(), MAX_HEDGE_NANOS / 2);
+    private long computeMinDelayNanos(long median) {
+        return Math.clamp(2 * median, basePolicy.minDelay().toNanos(), MAX_HEDGE_NANOS / 2);
     }
 
     private static double computeDelayFactor(int probeCount) {

@@ -23,6 +23,9 @@ import org.gngtree.api.ErrorCode;
  *
  * <p>The waiters of a pool are served in order, so small reservations cannot starve a large one. Only a reservation that
  * already holds bytes grows ahead of them.
+ *
+ * <p>Only a part of the shard cache counts towards the total. It borrows the rest from what the other pools do not use, and returns it
+ * as they grow.
  */
 public final class MemoryBudget {
     private final Scheduler scheduler;
@@ -33,6 +36,11 @@ public final class MemoryBudget {
     private long sharedBytes;
 
     private int waiterCount;
+
+    /** The sum of all reservations. */
+    private long totalReservedBytes;
+
+    private volatile Runnable reclaimer = () -> {};
 
     public MemoryBudget(Scheduler scheduler, long heapBytes) {
         this.scheduler = scheduler;
@@ -52,6 +60,18 @@ public final class MemoryBudget {
 
     public long getLimitBytes(MemoryPool pool) {
         return getState(pool).limitBytes;
+    }
+
+    /** Returns how many bytes {@link MemoryPool#SHARD_CACHE} may hold now. */
+    public synchronized long getShardCacheCapacity() {
+        PoolState cache = getState(MemoryPool.SHARD_CACHE);
+        long unusedBytes = getFractionBytes(MemoryPool.BORROWING_FRACTION) - (totalReservedBytes - cache.reservedBytes);
+        return Math.clamp(unusedBytes, cache.maxChargedBytes, cache.limitBytes);
+    }
+
+    /** Sets the action that shrinks the shard cache to its capacity. It runs before another pool's growth is used, and must not block. */
+    public void setReclaimer(Runnable action) {
+        reclaimer = action;
     }
 
     /** Returns a reservation of 0 bytes, for {@link Reservation#tryResize}. */
@@ -115,16 +135,22 @@ public final class MemoryBudget {
         return Objects.requireNonNull(pools.get(pool));
     }
 
-    private synchronized Waiter addWaiter(MemoryPool pool, long byteCount) {
+    private Waiter addWaiter(MemoryPool pool, long byteCount) {
         Waiter waiter = new Waiter(openReservation(pool), byteCount, new CompletableFuture<>());
-        if (waiter.reservation.canResize(byteCount)) {
+        synchronized (this) {
+            if (!waiter.reservation.canResize(byteCount)) {
+                waiter.reservation.state.waiters.add(waiter);
+                waiterCount++;
+                return waiter;
+            }
             waiter.reservation.setBytes(byteCount);
-            waiter.grant.complete(waiter.reservation);
-        } else {
-            waiter.reservation.state.waiters.add(waiter);
-            waiterCount++;
         }
+        waiter.completeGrant();
         return waiter;
+    }
+
+    private synchronized boolean exceedsShardCacheCapacity() {
+        return getState(MemoryPool.SHARD_CACHE).reservedBytes > getShardCacheCapacity();
     }
 
     private synchronized boolean removeWaiter(Waiter waiter) {
@@ -195,8 +221,15 @@ public final class MemoryBudget {
                 setBytes(byteCount);
                 admitted = shrinks ? admitWaiters() : List.of();
             }
+            reclaimBorrowedBytes();
             admitted.forEach(Waiter::completeGrant);
             return byteCount;
+        }
+
+        private void reclaimBorrowedBytes() {
+            if (!state.isBorrower && exceedsShardCacheCapacity()) {
+                reclaimer.run();
+            }
         }
 
         private boolean fitsLimits(long byteCount) {
@@ -209,8 +242,8 @@ public final class MemoryBudget {
         }
 
         private long computeSharedIncrease(long byteCount) {
-            return Math.max(state.reservedBytes - heldBytes + byteCount, state.guaranteedBytes)
-                    - Math.max(state.reservedBytes, state.guaranteedBytes);
+            return state.computeChargedBytes(state.reservedBytes - heldBytes + byteCount)
+                    - state.computeChargedBytes(state.reservedBytes);
         }
 
         private void setBytes(long byteCount) {
@@ -219,6 +252,7 @@ public final class MemoryBudget {
             }
             sharedBytes -= computeSharedIncrease(byteCount);
             state.reservedBytes += byteCount - heldBytes;
+            totalReservedBytes += byteCount - heldBytes;
             heldBytes = byteCount;
         }
     }
@@ -233,6 +267,7 @@ public final class MemoryBudget {
 
         /** Runs the dependent actions, so it is called outside the monitor. */
         void completeGrant() {
+            reservation.reclaimBorrowedBytes();
             grant.complete(reservation);
         }
     }
@@ -242,7 +277,9 @@ public final class MemoryBudget {
         private final long admissionBytes;
         private final long guaranteedBytes;
         private final long unconditionalBytes;
+        private final long maxChargedBytes;
         private final boolean isCache;
+        private final boolean isBorrower;
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
         private long reservedBytes;
@@ -254,6 +291,13 @@ public final class MemoryBudget {
             guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
             unconditionalBytes = pool.getUnconditionalBytes();
             isCache = pool.isCache();
+            isBorrower = pool == MemoryPool.SHARD_CACHE;
+            maxChargedBytes = isBorrower ? (long) (heapBytes * MemoryPool.OWN_SHARD_CACHE_FRACTION) : Long.MAX_VALUE;
+        }
+
+        /** Returns how much of the total the pool takes if it holds {@code byteCount}. */
+        long computeChargedBytes(long byteCount) {
+            return Math.clamp(byteCount, guaranteedBytes, maxChargedBytes);
         }
     }
 }

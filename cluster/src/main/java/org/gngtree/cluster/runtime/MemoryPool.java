@@ -43,6 +43,12 @@ public enum MemoryPool {
     /** The limit of all pools together. The rest is for the catalog, manifests, send queues and the collector. */
     public static final double TOTAL_FRACTION = 7.0 / 8;
 
+    /** The part of {@link #SHARD_CACHE} that counts towards the total, and that other pools cannot reclaim. */
+    static final double OWN_SHARD_CACHE_FRACTION = 3.0 / 16;
+
+    /** The shard cache exceeds its own part only while all reservations together stay within this. */
+    static final double BORROWING_FRACTION = 5.0 / 8;
+
     /** The largest subtree that one worker builds. */
     public static final double SUBTREE_FRACTION = 1.0 / 16;
 

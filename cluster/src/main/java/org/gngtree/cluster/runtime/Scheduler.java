@@ -26,6 +26,11 @@ public interface Scheduler {
     /** Returns cumulative figures, which are used only for reporting. */
     ProcessorUsage getProcessorUsage();
 
+    /** Returns the processor time of the calling thread, which must run a unit of work. Only differences are meaningful. */
+    default long getThreadCpuNanos() {
+        return getNanoTime();
+    }
+
     /** Runs {@code task} on a new virtual thread. */
     void startThread(Runnable task);
 
@@ -46,15 +51,17 @@ public interface Scheduler {
         return new Tasks(this).forkTask(() -> runWork(workClass, work));
     }
 
-    /** Selects the thread pool and the operating system priority of a unit of work. */
+    /** Selects the thread pool of a unit of work, and its share of the processors. Control traffic needs none and precedes all. */
     enum WorkClass {
-        /** Searching shards: normal priority. */
+        /** Cheap searches and the reads that they need. */
         QUERY,
-        /** Building, importing, verifying and scrubbing: lowest priority, one thread more than cores. */
+        /** Searches that have proved expensive, and the merging of large answers. */
+        EXPENSIVE_QUERY,
+        /** Building, importing, verifying and scrubbing: one thread more than cores. */
         BACKGROUND,
         /** File reads, writes and fsync that mostly wait for the device: many threads. */
         DISK,
-        /** Reading and parsing import sources, which may stall: lowest priority, one thread per call. */
+        /** Reading and parsing import sources, which may stall: the priority of {@link #BACKGROUND}, one thread per call. */
         SOURCE
     }
 

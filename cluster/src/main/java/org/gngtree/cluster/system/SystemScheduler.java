@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,30 +20,50 @@ import org.gngtree.cluster.runtime.Scheduler;
 /**
  * The production scheduler: the system clock, virtual threads and one platform thread pool per work class. An exception
  * that ends a thread goes to the default uncaught exception handler of the process.
+ *
+ * <p>Each class of queries has a reserved share of the cores, which it uses at the normal priority. Beyond that it runs on threads
+ * with about the weight of the build threads, and the operating system divides the rest. No class can therefore starve another, and
+ * each can use what the others leave. See journal/processor-shares.md.
  */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
     private static final int DISK_THREAD_COUNT = 16;
 
-    /** More threads than cores let a short query overtake a long one and overlap reads of rows that are not cached. */
+    /** More threads than cores overlap reads of rows that are not cached. */
     private static final int EXTRA_QUERY_THREAD_COUNT = 7;
 
-    private final int coreCount = Runtime.getRuntime().availableProcessors();
+    /** The messages of cheap queries take about as much again, on other threads. */
+    private static final double QUERY_SHARE = 0.25;
+
+    private static final double EXPENSIVE_QUERY_SHARE = 0.1;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final int coreCount;
     private final SecureRandom random = new SecureRandom();
     private final ThreadFactory virtualThreads =
             Thread.ofVirtual().name("task-", 0).factory();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
-    private final ExecutorService queryPool =
-            Executors.newFixedThreadPool(coreCount + EXTRA_QUERY_THREAD_COUNT, createThreadFactory("query"));
+    private final QueryPool queryPool;
+    private final QueryPool expensiveQueryPool;
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
-    private final ExecutorService sourcePool = Executors.newCachedThreadPool(createLowPriorityFactory("source"));
+    private final ExecutorService sourcePool =
+            Executors.newCachedThreadPool(createLowPriorityFactory("source", ThreadPriority.BACKGROUND_NICE_VALUE));
     private final ExecutorService backgroundPool;
     private long usageNanoTime = System.nanoTime();
     private double idleSeconds;
 
     public SystemScheduler() {
+        this(Runtime.getRuntime().availableProcessors());
+    }
+
+    SystemScheduler(int coreCount) {
+        this.coreCount = coreCount;
+        queryPool = new QueryPool("query", QUERY_SHARE);
+        expensiveQueryPool = new QueryPool("expensive", EXPENSIVE_QUERY_SHARE);
         // The extra thread computes while another waits for a direct read or write.
-        backgroundPool = Executors.newFixedThreadPool(coreCount + 1, createLowPriorityFactory("background"));
+        backgroundPool = Executors.newFixedThreadPool(
+                coreCount + 1, createLowPriorityFactory("background", ThreadPriority.BACKGROUND_NICE_VALUE));
         timer.setRemoveOnCancelPolicy(true);
         timer.prestartCoreThread();
     }
@@ -79,6 +100,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public long getThreadCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
+    }
+
+    @Override
     public void startThread(Runnable task) {
         virtualThreads.newThread(task).start();
     }
@@ -104,22 +130,25 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     private <T> CompletableFuture<Outcome<T>> submitWork(WorkClass workClass, Work<T> work) {
         return switch (workClass) {
-            case QUERY -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), queryPool);
+            case QUERY -> queryPool.submitWork(work);
+            case EXPENSIVE_QUERY -> expensiveQueryPool.submitWork(work);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
-            // Waking a virtual thread can start a carrier thread, which inherits the priority of the waker.
-            // The timer thread therefore wakes the caller.
-            case BACKGROUND, SOURCE ->
-                CompletableFuture.supplyAsync(
-                                () -> Outcome.capture(work),
-                                workClass == WorkClass.SOURCE ? sourcePool : backgroundPool)
-                        .thenApplyAsync(Function.identity(), timer);
+            case BACKGROUND -> submitAtLowPriority(backgroundPool, work);
+            case SOURCE -> submitAtLowPriority(sourcePool, work);
         };
+    }
+
+    /** A dependent action can start a thread, which inherits the priority of its creator, so the timer thread runs those actions. */
+    private <T> CompletableFuture<Outcome<T>> submitAtLowPriority(ExecutorService pool, Work<T> work) {
+        return CompletableFuture.supplyAsync(() -> Outcome.capture(work), pool)
+                .thenApplyAsync(Function.identity(), timer);
     }
 
     /** Stops the pools after their queued work, and discards the timers. */
     @Override
     public void close() {
         queryPool.close();
+        expensiveQueryPool.close();
         diskPool.close();
         backgroundPool.close();
         sourcePool.shutdownNow();
@@ -130,12 +159,47 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 
-    private static ThreadFactory createLowPriorityFactory(String name) {
+    private static ThreadFactory createLowPriorityFactory(String name, int niceValue) {
         ThreadFactory factory = createThreadFactory(name);
         return task -> factory.newThread(() -> {
-            ThreadPriority.minimizePriority();
+            ThreadPriority.lowerPriority(niceValue);
             task.run();
         });
+    }
+
+    /** The threads of one class of queries. A thread cannot regain its priority without privileges, so there are two sets. */
+    private final class QueryPool implements AutoCloseable {
+        private final ProcessorReservation reservation;
+        private final ExecutorService reservedThreads;
+        private final ExecutorService excessThreads;
+
+        QueryPool(String name, double share) {
+            int threadCount = coreCount + EXTRA_QUERY_THREAD_COUNT;
+            reservation = new ProcessorReservation(share * coreCount, System::nanoTime);
+            reservedThreads = Executors.newFixedThreadPool(threadCount, createThreadFactory(name));
+            excessThreads = Executors.newFixedThreadPool(
+                    threadCount, createLowPriorityFactory(name + "-excess", ThreadPriority.EXCESS_QUERY_NICE_VALUE));
+        }
+
+        <T> CompletableFuture<Outcome<T>> submitWork(Work<T> work) {
+            Work<T> chargedWork = () -> {
+                long startCpuNanos = getThreadCpuNanos();
+                try {
+                    return work.run();
+                } finally {
+                    reservation.chargeNanos(getThreadCpuNanos() - startCpuNanos);
+                }
+            };
+            return reservation.hasCredit()
+                    ? CompletableFuture.supplyAsync(() -> Outcome.capture(chargedWork), reservedThreads)
+                    : submitAtLowPriority(excessThreads, chargedWork);
+        }
+
+        @Override
+        public void close() {
+            reservedThreads.close();
+            excessThreads.close();
+        }
     }
 
     /** Carries a failure as a value, because a future would wrap or unwrap some exception types. */

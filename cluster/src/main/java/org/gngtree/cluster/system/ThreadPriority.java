@@ -17,11 +17,16 @@ public final class ThreadPriority {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
     private static final int PRIO_PROCESS = 0;
     private static final int CALLER = 0;
-    private static final int MAX_NICE_VALUE = 19;
+
+    /** A ninth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
+    static final int BACKGROUND_NICE_VALUE = 10;
+
+    /** Two thirds of the weight of a build thread, because more search threads run at the same time. */
+    static final int EXCESS_QUERY_NICE_VALUE = 12;
 
     /**
-     * Nice values by prefix of the thread name. They let queries preempt these threads, which still outweigh build work
-     * ten times or more. The optimizing compiler otherwise takes half of a single core from queries for minutes.
+     * Nice values by prefix of the thread name. They let queries preempt these threads, which still outweigh a build
+     * thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
      */
     private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 8, "bulk-io-", 5);
 
@@ -44,12 +49,12 @@ public final class ThreadPriority {
     }
 
     /**
-     * Gives the calling thread the lowest priority. This is irreversible without privileges, and threads that the
+     * Lowers the priority of the calling thread. This is irreversible without privileges, and threads that the
      * caller starts inherit it. On other systems than Linux {@code setpriority} affects the whole process, so the
      * method does nothing there.
      */
-    static void minimizePriority() {
-        setNiceValue(CALLER, MAX_NICE_VALUE);
+    static void lowerPriority(int niceValue) {
+        setNiceValue(CALLER, niceValue);
     }
 
     /** Returns an empty name if the thread has ended. */

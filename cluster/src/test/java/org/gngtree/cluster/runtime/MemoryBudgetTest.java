@@ -102,8 +102,10 @@ class MemoryBudgetTest {
 
     @Test
     void keepsTheTotalAndTheGuaranteesWhenAllPoolsAreFilled() {
+        fillShardCache();
         for (MemoryPool pool : List.of(MemoryPool.values()).reversed()) {
-            while (budget.openReservation(pool).tryResize(MEBIBYTE)) {
+            while (pool != MemoryPool.SHARD_CACHE
+                    && budget.openReservation(pool).tryResize(MEBIBYTE)) {
                 assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isLessThanOrEqualTo(HEAP_BYTES / 8 * 7);
             }
         }
@@ -116,14 +118,31 @@ class MemoryBudgetTest {
 
     @Test
     void releaseInOnePoolAdmitsAWaiterOfAnother() {
-        MemoryBudget.Reservation shards = budget.openReservation(MemoryPool.SHARD_CACHE);
-        shards.forceResize(HEAP_BYTES);
+        MemoryBudget.Reservation cache = budget.openReservation(MemoryPool.BUILD_CACHE);
+        cache.forceResize(HEAP_BYTES);
         try (var _ = budget.reserveBytes(POOL, 1)) {
             var waiter = budget.startReservation(POOL, limitBytes - 1, LONG_TIMEOUT);
             assertThat(waiter).isNotDone();
-            shards.close();
+            cache.close();
             assertThat(waiter).isCompleted();
         }
+    }
+
+    @Test
+    void fullShardCacheReturnsMemoryToTheBuildCache() {
+        fillShardCache();
+        assertThat(budget.openReservation(MemoryPool.BUILD_TASKS).tryResize(HEAP_BYTES / 8))
+                .isTrue();
+        assertThat(budget.openReservation(MemoryPool.BUILD_CACHE).tryResize(HEAP_BYTES / 8))
+                .isTrue();
+        assertThat(sumUsage(MemoryBudget.Usage::reservedBytes))
+                .isEqualTo(budget.getFractionBytes(MemoryPool.BORROWING_FRACTION));
+    }
+
+    private void fillShardCache() {
+        MemoryBudget.Reservation shards = budget.openReservation(MemoryPool.SHARD_CACHE);
+        shards.forceResize(budget.getLimitBytes(MemoryPool.SHARD_CACHE));
+        budget.setReclaimer(() -> shards.forceResize(budget.getShardCacheCapacity()));
     }
 
     @Test

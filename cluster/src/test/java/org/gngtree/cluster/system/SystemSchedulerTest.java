@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Scheduler.WorkClass;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,10 +49,33 @@ class SystemSchedulerTest {
         int processNiceValue = readNiceValue();
 
         assertThat(scheduler.runWork(WorkClass.BACKGROUND, SystemSchedulerTest::readNiceValue))
-                .isEqualTo(19);
+                .isEqualTo(ThreadPriority.BACKGROUND_NICE_VALUE);
         assertThat(scheduler.runWork(WorkClass.QUERY, SystemSchedulerTest::readNiceValue))
                 .isEqualTo(processNiceValue);
         assertThat(readNiceValue()).isEqualTo(processNiceValue);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @Timeout(120)
+    void queriesBeyondTheirShareLoseTheirPriorityAndTheOtherClassKeepsIt() throws IOException {
+        int processNiceValue = readNiceValue();
+        try (SystemScheduler oneCore = new SystemScheduler(1)) {
+            int niceValue;
+            do {
+                niceValue = oneCore.runWork(WorkClass.EXPENSIVE_QUERY, () -> {
+                    long endCpuNanos =
+                            oneCore.getThreadCpuNanos() + Duration.ofMillis(50).toNanos();
+                    while (oneCore.getThreadCpuNanos() < endCpuNanos) {
+                        Thread.onSpinWait();
+                    }
+                    return readNiceValue();
+                });
+            } while (niceValue == processNiceValue);
+            assertThat(niceValue).isEqualTo(ThreadPriority.EXCESS_QUERY_NICE_VALUE);
+            assertThat(oneCore.runWork(WorkClass.QUERY, SystemSchedulerTest::readNiceValue))
+                    .isEqualTo(processNiceValue);
+        }
     }
 
     @Test

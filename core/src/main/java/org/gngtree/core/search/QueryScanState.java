@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one task of a {@link SharedScan}. Not thread-safe. */
 final class QueryScanState {
+    /** Keeps the reads of one request short, because a search can be suspended only between requests. */
+    private static final int MAX_REQUEST_ROW_COUNT = 256;
+
     private final ScopedQuery task;
     private final QueryShape shape;
     private final CandidateSet candidates;
@@ -81,6 +84,7 @@ final class QueryScanState {
                 return List.of();
             }
             if (end == taken.size()
+                    || end - start == MAX_REQUEST_ROW_COUNT
                     || taken.get(end).shard() != taken.get(start).shard()) {
                 requests.add(createRequest(taken.subList(start, end)));
                 start = end;
@@ -104,7 +108,7 @@ final class QueryScanState {
         if (distances.length != ids.length) {
             throw new IllegalArgumentException("got %d distances, expected %d".formatted(distances.length, ids.length));
         }
-        for (int index = 0; index < ids.length; index++) {
+        for (int index = 0; index < ids.length && !isCancelled; index++) {
             candidates.addMeasurement(ids[index], distances[index]);
         }
         counts.countRead(ids.length);

@@ -1,10 +1,12 @@
 package org.gngtree.core.search;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.gngtree.core.shard.IndexSubtree;
 
 /**
@@ -29,6 +31,8 @@ public final class SharedScan {
     private final List<QueryScanState> searches = new ArrayList<>();
     private final List<RowRequest> requests = new ArrayList<>();
     private final List<QueryScanState> requesters = new ArrayList<>();
+    private final Queue<SubtreePass> pendingPasses = new ArrayDeque<>();
+    private boolean isRoundScanned;
 
     public SharedScan(List<ScopedQuery> tasks) {
         for (ScopedQuery task : tasks) {
@@ -60,18 +64,28 @@ public final class SharedScan {
         SearchWarmUp.runOnce();
     }
 
-    /** Continues the search, and returns the requests of the next round, or none if the search has finished. */
-    public List<RowRequest> findRowsToMeasure() {
-        if (!requests.isEmpty()) {
-            throw new IllegalStateException(
-                    "%d requests of the last round have no measurements".formatted(requests.size()));
+    /** Scans at most one segment. Returns false once {@link #findRowsToMeasure} has nothing left to scan. */
+    public boolean advanceScan() {
+        if (isRoundScanned) {
+            return false;
         }
-        for (boolean isPaused = true; isPaused && requests.isEmpty(); ) {
-            for (List<SubtreePass> passes = planPasses(); !passes.isEmpty(); passes = planPasses()) {
-                passes.forEach(SubtreePass::scanSubtree);
-            }
-            isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
+        if (pendingPasses.isEmpty()) {
+            pendingPasses.addAll(planPasses());
+        }
+        if (pendingPasses.isEmpty()) {
+            boolean isPaused = searches.stream().anyMatch(QueryScanState::isPaused);
             searches.forEach(this::addRequests);
+            isRoundScanned = !isPaused || !requests.isEmpty();
+        } else if (!pendingPasses.element().scanNextSpan()) {
+            pendingPasses.remove();
+        }
+        return !isRoundScanned;
+    }
+
+    /** Continues the search, and returns the requests of the current round, or none if the search has finished. */
+    public List<RowRequest> findRowsToMeasure() {
+        while (!isRoundScanned) {
+            advanceScan();
         }
         return List.copyOf(requests);
     }
@@ -87,6 +101,7 @@ public final class SharedScan {
         }
         requests.clear();
         requesters.clear();
+        isRoundScanned = false;
     }
 
     /** Returns one result per task, once the search has finished. */

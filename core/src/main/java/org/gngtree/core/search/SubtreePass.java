@@ -1,6 +1,8 @@
 package org.gngtree.core.search;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.core.codes.CandidateSink;
@@ -19,8 +21,12 @@ final class SubtreePass {
     private final IndexSubtree subtree;
     private final List<Cursor> cursors = new ArrayList<>();
 
+    /** The spans that are yet to be scanned, in row order. */
+    private final Deque<PendingSpan> pendingSpans = new ArrayDeque<>();
+
     SubtreePass(IndexSubtree subtree) {
         this.subtree = subtree;
+        pendingSpans.push(new PendingSpan(subtree.getSpan(), cursors));
     }
 
     /** Adds a visit of this subtree. A task has at most one. */
@@ -28,8 +34,11 @@ final class SubtreePass {
         cursors.add(new Cursor(new VisitScanner(search, visit), null));
     }
 
-    void scanSubtree() {
-        scanSpan(subtree.getSpan(), cursors);
+    /** Scans at most one segment, and returns whether any span is left. All visits must have been added. */
+    boolean scanNextSpan() {
+        PendingSpan next = pendingSpans.pop();
+        scanSpan(next.span, next.cursors);
+        return !pendingSpans.isEmpty();
     }
 
     private void scanSpan(SegmentSpan span, List<Cursor> parentCursors) {
@@ -58,8 +67,8 @@ final class SubtreePass {
         SplitPlanes planes = span.planes();
         accepted.replaceAll(
                 cursor -> new Cursor(cursor.scanner, planes == null ? null : cursor.scanner.measureChildren(planes)));
-        for (SegmentSpan part : span.parts()) {
-            scanSpan(part, accepted);
+        for (SegmentSpan part : span.parts().reversed()) {
+            pendingSpans.push(new PendingSpan(part, accepted));
         }
     }
 
@@ -90,6 +99,8 @@ final class SubtreePass {
         }
         SegmentScanner.scanRows(codes, segment.countCodes(0, firstRow), segment.countCodes(0, endRow), probes, sinks);
     }
+
+    private record PendingSpan(SegmentSpan span, List<Cursor> cursors) {}
 
     /** @param siblings the plane bounds of the nodes of the current span, if their parent has planes */
     private record Cursor(VisitScanner scanner, SplitPlanes.@Nullable ChildBounds siblings) {

@@ -84,7 +84,7 @@ public final class Machine {
         return loop.getRandom()
                 .drawDelay(
                         switch (workClass) {
-                            case QUERY -> hardware.workNanos() / 10;
+                            case QUERY, EXPENSIVE_QUERY -> hardware.workNanos() / 10;
                             case BACKGROUND, SOURCE -> hardware.workNanos();
                             case DISK -> hardware.diskNanos() * diskSlowdown;
                         });

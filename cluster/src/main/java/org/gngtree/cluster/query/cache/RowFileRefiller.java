@@ -3,8 +3,8 @@ package org.gngtree.cluster.query.cache;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -20,6 +20,7 @@ import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.rows.RowFileAssembler;
 import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardSummary;
 
 /**
  * Rewrites the row files that this worker lacks for the shards that it answers for, from the input chunks and at the lowest
@@ -62,7 +63,7 @@ public final class RowFileRefiller {
                 missingNanoTimes.remove(name);
                 Tasks.tryAction(
                         "Refilling the rows of " + name,
-                        () -> shards.useShards(List.of(name), open -> writeRowFile(name, open.getFirst())));
+                        () -> writeRowFile(name, shards.useShard(name, this::copyLayout)));
             }
         }
     }
@@ -71,28 +72,37 @@ public final class RowFileRefiller {
         return !store.isIntact(BlobNames.getSiblingName(indexName, BlobKind.ROWS)) && roles.needsRowFile(indexName);
     }
 
+    /** A refill takes too long to keep the index in the cache. */
+    private ShardLayout copyLayout(ShardIndex shard) {
+        return node.scheduler()
+                .runWork(
+                        Scheduler.WorkClass.EXPENSIVE_QUERY,
+                        () -> new ShardLayout(
+                                shard.getDimension(), shard.getSummary(), shard.getIds(0, shard.getRowCount())));
+    }
+
     /** Returns false if the file has become unnecessary meanwhile. */
-    private boolean writeRowFile(String indexName, ShardIndex shard) {
+    private boolean writeRowFile(String indexName, ShardLayout shard) {
         String rowsName = BlobNames.getSiblingName(indexName, BlobKind.ROWS);
         BuildKey build = node.getCatalog().getBuildKey(BlobNames.getOwnerId(indexName));
-        long rowBytes = (long) shard.getDimension() * Float.BYTES;
-        int batchRowCount =
-                Math.clamp(node.settings().transferBytes() / (rowBytes + Long.BYTES), 1, shard.getRowCount());
+        long rowBytes = (long) shard.dimension * Float.BYTES;
+        int batchRowCount = Math.clamp(node.settings().transferBytes() / (rowBytes + Long.BYTES), 1, shard.ids.length);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (var _ = node.memory()
                         .reserveBytes(
                                 MemoryPool.BACKGROUND_SEARCHES,
-                                BATCH_COPY_COUNT * (rowBytes + Long.BYTES) * batchRowCount);
-                TemporaryFile file = store.createTemporaryFile(rowBytes * shard.getRowCount())) {
+                                BATCH_COPY_COUNT * (rowBytes + Long.BYTES) * batchRowCount
+                                        + (long) Long.BYTES * shard.ids.length);
+                TemporaryFile file = store.createTemporaryFile(rowBytes * shard.ids.length)) {
             RowFileAssembler assembler =
-                    runStep(file, output, () -> new RowFileAssembler(output, rowsName, shard.getSummary()));
-            for (int row = 0; row < shard.getRowCount(); row += batchRowCount) {
+                    runStep(file, output, () -> new RowFileAssembler(output, rowsName, shard.summary));
+            for (int row = 0; row < shard.ids.length; row += batchRowCount) {
                 if (!lacksRowFile(indexName)) {
                     return false;
                 }
-                int remainingRowCount = shard.getRowCount() - row;
-                RowBlock rows =
-                        inputRows.readRows(build, shard.getIds(row, Math.min(batchRowCount, remainingRowCount)));
+                int remainingRowCount = shard.ids.length - row;
+                RowBlock rows = inputRows.readRows(
+                        build, Arrays.copyOfRange(shard.ids, row, row + Math.min(batchRowCount, remainingRowCount)));
                 runStep(file, output, () -> {
                     assembler.addRows(rows);
                     if (remainingRowCount <= batchRowCount) {
@@ -113,4 +123,6 @@ public final class RowFileRefiller {
         output.reset();
         return result;
     }
+
+    private record ShardLayout(int dimension, ShardSummary summary, long[] ids) {}
 }

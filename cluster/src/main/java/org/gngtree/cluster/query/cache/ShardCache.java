@@ -3,18 +3,18 @@ package org.gngtree.cluster.query.cache;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
@@ -24,7 +24,6 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.shard.ShardIndex;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The index files that are resident on this worker. A file's name determines its contents, so an entry stays valid if the
@@ -33,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The indexes that the worker answers for are loaded in advance, so that a new version is ready before it takes traffic.
  * Its other replicas, the standby indexes, are loaded while they leave room for the next version, and otherwise on demand.
  * They are evicted first, so hedged calls do not displace what the worker's own calls need.
+ *
+ * <p>An index that does not fit serves only the searches that waited for it, and is then dropped. Evicting the least recently used
+ * one instead would make queries that need more than the cache reread every file. See journal/worker-memory.md.
  */
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
@@ -43,22 +45,24 @@ public final class ShardCache {
     /** The share of the budget above which idle standby indexes are evicted. */
     private static final double STANDBY_KEEP_SHARE = 0.85;
 
-    /** How far the indexes that running searches hold may exceed the budget. */
-    private static final long MAX_EXCESS_BYTES = 128L << 20;
+    /** One index is searched while the next is read. */
+    private static final int MIN_DEMAND_LOAD_COUNT = 2;
+
+    /** The budget that allows one more concurrent load. */
+    private static final long BUDGET_BYTES_PER_LOAD = 1L << 30;
 
     private final NodeContext node;
     private final BlobStore store;
     private final ShardRoles roles;
     private final long budgetBytes;
     private final MemoryBudget.Reservation reservation;
-
     private final Memoizer<String, Boolean> preloads = new Memoizer<>();
 
-    /** Searches share their loads, but never wait for a preload, which queues behind build tasks. */
-    private final Memoizer<String, Boolean> demandLoads = new Memoizer<>();
-
-    /** Loads on demand run at the priority of searches, and take at most half of the processor time from them. */
+    /** Bounds the loads on demand, together with the indexes that are in use beyond the budget. */
     private final Semaphore demandPermits;
+
+    /** Searches share their loads, but never wait for a preload, which queues behind build tasks. */
+    private final Map<String, List<CompletableFuture<Lease>>> waitersByName = new HashMap<>();
 
     private final Map<String, Entry> entries = new TreeMap<>();
     private final AtomicLong residentBytes = new AtomicLong();
@@ -69,49 +73,42 @@ public final class ShardCache {
         this.store = store;
         this.budgetBytes = node.memory().getLimitBytes(MemoryPool.SHARD_CACHE);
         this.reservation = node.memory().openReservation(MemoryPool.SHARD_CACHE);
-        this.demandPermits = new Semaphore(node.scheduler().getCoreCount(), true);
+        this.demandPermits = new Semaphore(MIN_DEMAND_LOAD_COUNT + (int) (budgetBytes / BUDGET_BYTES_PER_LOAD), true);
+        node.memory().setReclaimer(this::returnBorrowedMemory);
     }
 
-    /** Runs {@code search} on the named indexes, which stay resident until it returns. */
-    public <T> T useShards(List<String> names, Function<List<ShardIndex>, T> search) {
-        List<Entry> acquired = acquireEntries(names);
-        return Tasks.joinUnwrapped(
-                startWithEntries(acquired, shards -> CompletableFuture.completedFuture(search.apply(shards))));
-    }
-
-    /** Like {@link #useShards}, without blocking. The indexes stay resident until the future of {@code search} completes. */
-    public <T> CompletableFuture<T> startWithShards(
-            List<String> names, Function<List<ShardIndex>, CompletableFuture<T>> search) {
-        List<Entry> acquired = new ArrayList<>();
-        for (String name : names) {
-            Entry entry = tryAcquireEntry(name);
-            if (entry == null) {
-                acquired.forEach(this::releaseEntry);
-                return node.tasks()
-                        .forkTask(() -> acquireEntries(names))
-                        .thenCompose(loaded -> startWithEntries(loaded, search));
-            }
-            acquired.add(entry);
+    /** Runs {@code action} on index {@code name}. It must be short, because other loads may wait for its end. */
+    public <T> T useShard(String name, Function<ShardIndex, T> action) {
+        try (Lease lease = Tasks.joinUnwrapped(acquireShard(name))) {
+            return action.apply(lease.getShard());
         }
-        return startWithEntries(acquired, search);
     }
 
-    /** Loads index {@code name} at the lowest priority, if it fits without evicting one that queries use. */
+    /** Returns a lease if index {@code name} is resident. */
+    public synchronized Optional<Lease> tryAcquireShard(String name) {
+        return Optional.ofNullable(entries.get(name)).map(Lease::new);
+    }
+
+    /** Returns a lease once index {@code name} is loaded. The caller must hold no other lease while it waits. */
+    public CompletableFuture<Lease> acquireShard(String name) {
+        CompletableFuture<Lease> lease = new CompletableFuture<>();
+        synchronized (this) {
+            if (tryAcquireShard(name).map(lease::complete).isPresent()) {
+                return lease;
+            }
+            List<CompletableFuture<Lease>> waiters = waitersByName.computeIfAbsent(name, _ -> new ArrayList<>());
+            waiters.add(lease);
+            if (waiters.size() > 1) {
+                return lease;
+            }
+        }
+        node.scheduler().startThread(() -> serveWaiters(name));
+        return lease;
+    }
+
+    /** Loads index {@code name} as background work, if it fits without evicting one that queries use. */
     void preloadShard(String name) {
         preloads.computeShared(name, () -> isResident(name) || tryPreload(name));
-    }
-
-    private boolean tryPreload(String name) {
-        long byteCount = estimateBytes(name);
-        boolean isPreferred = roles.isPreferred(name);
-        if (isPreferred) {
-            evictIdleStandbyEntries(byteCount);
-        }
-        boolean hasRoom =
-                isPreferred ? residentBytes.get() + byteCount <= budgetBytes : fitsShare(byteCount, STANDBY_LOAD_SHARE);
-        return hasRoom
-                && Tasks.tryAction(
-                        "Loading " + name, () -> releaseEntry(loadEntry(name, Scheduler.WorkClass.BACKGROUND)));
     }
 
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
@@ -124,90 +121,111 @@ public final class ShardCache {
         }
         evictEntries(entry -> !ranksByName.containsKey(entry.name) && isIdle(entry), () -> true);
         evictIdleStandbyEntries(0);
+        returnBorrowedMemory();
         ranksByName.entrySet().stream()
                 .filter(rank -> rank.getValue() != ShardRoles.NO_RANK)
                 .sorted(Map.Entry.comparingByValue())
                 .forEachOrdered(rank -> preloadShard(rank.getKey()));
     }
 
-    private <T> CompletableFuture<T> startWithEntries(
-            List<Entry> acquired, Function<List<ShardIndex>, CompletableFuture<T>> search) {
-        List<ShardIndex> shards = new ArrayList<>();
-        acquired.forEach(entry -> shards.add(entry.shard));
-        return CompletableFuture.completedFuture(shards)
-                .thenCompose(search)
-                .whenComplete((_, _) -> acquired.forEach(this::releaseEntry));
+    private boolean tryPreload(String name) {
+        long byteCount = estimateBytes(name);
+        boolean isPreferred = roles.isPreferred(name);
+        if (isPreferred) {
+            evictIdleStandbyEntries(byteCount);
+        }
+        return fitsShare(byteCount, isPreferred ? 1 : STANDBY_LOAD_SHARE)
+                && Tasks.tryAction(
+                        "Loading " + name,
+                        () -> insertEntry(loadEntry(name, Scheduler.WorkClass.BACKGROUND))
+                                .close());
     }
 
-    private List<Entry> acquireEntries(List<String> names) {
-        List<Entry> acquired = new ArrayList<>();
+    private void serveWaiters(String name) {
+        Lease loaded;
         try {
-            names.forEach(name -> acquired.add(acquireEntry(name)));
-            return acquired;
+            loaded = loadOnDemand(name);
         } catch (RuntimeException error) {
-            acquired.forEach(this::releaseEntry);
-            throw error;
+            takeWaiters(name).forEach(waiter -> waiter.completeExceptionally(error));
+            return;
+        }
+        try (loaded) {
+            takeWaiters(name).forEach(waiter -> waiter.complete(new Lease(loaded.entry)));
         }
     }
 
-    private Entry acquireEntry(String name) {
-        AtomicReference<@Nullable Entry> loaded = new AtomicReference<>();
-        Entry entry = tryAcquireEntry(name);
-        while (entry == null) {
-            demandLoads.computeShared(
-                    name,
-                    () -> Tasks.runWithPermit(demandPermits, () -> {
-                        if (!isResident(name)) {
-                            makeRoom(estimateBytes(name));
-                            loaded.set(loadEntry(name, Scheduler.WorkClass.DISK));
-                        }
-                        return true;
-                    }));
-            entry = loaded.get() == null ? tryAcquireEntry(name) : loaded.get();
+    private synchronized List<CompletableFuture<Lease>> takeWaiters(String name) {
+        return Objects.requireNonNull(waitersByName.remove(name));
+    }
+
+    private Lease loadOnDemand(String name) {
+        demandPermits.acquireUninterruptibly();
+        boolean isTransient = false;
+        try {
+            Optional<Lease> preloaded = tryAcquireShard(name);
+            if (preloaded.isPresent()) {
+                return preloaded.get();
+            }
+            boolean fits = makeRoom(name);
+            Entry entry = loadEntry(name, Scheduler.WorkClass.EXPENSIVE_QUERY);
+            if (fits) {
+                return insertEntry(entry);
+            }
+            isTransient = true;
+            entry.isTransient = true;
+            return new Lease(entry);
+        } finally {
+            if (!isTransient) {
+                demandPermits.release();
+            }
         }
-        return entry;
     }
 
-    /** Returns null unless the index is resident. */
-    private synchronized @Nullable Entry tryAcquireEntry(String name) {
-        Entry entry = entries.get(name);
-        if (entry != null) {
-            entry.userCount++;
-        }
-        return entry;
-    }
-
-    private synchronized void releaseEntry(Entry entry) {
-        entry.userCount--;
-        entry.lastUseNanoTime = node.scheduler().getNanoTime();
-    }
-
-    /** Reads index {@code name}, and returns its acquired entry. */
+    /** Reads index {@code name}, and counts its memory. */
     private Entry loadEntry(String name, Scheduler.WorkClass workClass) {
         long estimatedBytes = estimateBytes(name);
-        long insertedBytes = 0;
+        long loadedBytes = 0;
         addResidentBytes(estimatedBytes);
         try {
             ShardIndex shard = store.streamBlob(name, workClass, source -> ShardIndex.open(source, name));
-            synchronized (this) {
-                insertedBytes = entries.containsKey(name) ? 0 : shard.getMemoryBytes();
-                Entry entry = entries.computeIfAbsent(name, _ -> new Entry(name, shard));
-                entry.userCount++;
-                return entry;
-            }
+            loadedBytes = shard.getMemoryBytes();
+            return new Entry(name, shard);
         } finally {
-            addResidentBytes(insertedBytes - estimatedBytes);
+            addResidentBytes(loadedBytes - estimatedBytes);
         }
     }
 
-    private void makeRoom(long byteCount) {
+    /** Returns a lease of {@code entry}, or of the one that a concurrent load has inserted. */
+    private Lease insertEntry(Entry entry) {
+        Lease lease;
+        synchronized (this) {
+            Entry existing = entries.putIfAbsent(entry.name, entry);
+            if (existing == null) {
+                return new Lease(entry);
+            }
+            lease = new Lease(existing);
+        }
+        addResidentBytes(-entry.shard.getMemoryBytes());
+        return lease;
+    }
+
+    /** Evicts what is worth less than index {@code name}, and returns whether that fits. */
+    private boolean makeRoom(String name) {
+        long byteCount = estimateBytes(name);
+        BooleanSupplier lacksRoom = () -> !fitsShare(byteCount, 1);
         evictIdleStandbyEntries(byteCount);
-        evictEntries(entry -> !roles.isPreferred(entry.name), () -> residentBytes.get() + byteCount > budgetBytes);
-        evictEntries(_ -> true, () -> residentBytes.get() > budgetBytes);
-        if (residentBytes.get() > budgetBytes + MAX_EXCESS_BYTES) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "the shards in use on " + node.getName() + " exceed its cache of " + budgetBytes + " bytes");
+        if (roles.isPreferred(name)) {
+            evictEntries(entry -> !roles.isPreferred(entry.name), lacksRoom);
+        }
+        evictEntries(this::isIdle, lacksRoom);
+        return !lacksRoom.getAsBoolean();
+    }
+
+    private void returnBorrowedMemory() {
+        BooleanSupplier exceedsCapacity = () -> sumEntryBytes() > node.memory().getShardCacheCapacity();
+        if (exceedsCapacity.getAsBoolean()) {
+            evictEntries(entry -> !roles.isPreferred(entry.name), exceedsCapacity);
+            evictEntries(_ -> true, exceedsCapacity);
         }
     }
 
@@ -232,8 +250,14 @@ public final class ShardCache {
                 .toList();
     }
 
+    private synchronized long sumEntryBytes() {
+        return entries.values().stream()
+                .mapToLong(entry -> entry.shard.getMemoryBytes())
+                .sum();
+    }
+
     private synchronized boolean removeUnusedEntry(Entry entry) {
-        return entry.userCount == 0 && entries.remove(entry.name, entry);
+        return entry.leaseCount == 0 && entries.remove(entry.name, entry);
     }
 
     private synchronized boolean isResident(String name) {
@@ -245,8 +269,8 @@ public final class ShardCache {
     }
 
     private boolean fitsShare(long addedBytes, double share) {
-        long totalBytes = residentBytes.get() + addedBytes;
-        return totalBytes <= budgetBytes * share && reservation.canResize(totalBytes);
+        return residentBytes.get() + addedBytes
+                <= Math.min((long) (budgetBytes * share), node.memory().getShardCacheCapacity());
     }
 
     private long estimateBytes(String name) {
@@ -263,11 +287,45 @@ public final class ShardCache {
         } while (reportedBytes != residentBytes.get());
     }
 
+    /** Keeps an index on the heap until it is closed, which must happen exactly once. */
+    public final class Lease implements AutoCloseable {
+        private final Entry entry;
+
+        private Lease(Entry entry) {
+            this.entry = entry;
+            synchronized (ShardCache.this) {
+                entry.leaseCount++;
+            }
+        }
+
+        public ShardIndex getShard() {
+            return entry.shard;
+        }
+
+        @Override
+        public void close() {
+            boolean isDropped;
+            synchronized (ShardCache.this) {
+                entry.leaseCount--;
+                entry.lastUseNanoTime = node.scheduler().getNanoTime();
+                isDropped = entry.isTransient && entry.leaseCount == 0;
+            }
+            if (isDropped) {
+                addResidentBytes(-entry.shard.getMemoryBytes());
+                demandPermits.release();
+            }
+        }
+    }
+
     /** The mutable fields are guarded by the cache. */
     private static final class Entry {
         private final String name;
         private final ShardIndex shard;
-        private int userCount;
+
+        /** Whether the entry is outside the cache, and holds a permit until its last lease ends. */
+        private boolean isTransient;
+
+        private int leaseCount;
         private long lastUseNanoTime;
 
         Entry(String name, ShardIndex shard) {

@@ -27,7 +27,7 @@ import org.gngtree.core.search.ShardRouter;
  * <ol>
  *   <li>A kNN query searches its nearest shard for a distance bound.
  *   <li>Every query searches the shards that its bound does not exclude.
- *   <li>A range query that workers cancelled as too large is repeated on those shards at the lowest priority.
+ *   <li>A range query with too many hits for an interactive reply reserves memory, and fetches them on the bulk connections.
  * </ol>
  */
 final class DistributedSearch {
@@ -71,7 +71,7 @@ final class DistributedSearch {
                 reserveAnswers(List.of(query.getQuery()), rowCount);
                 deadline.runWithDeadline(() -> {
                     runLargeSteps(query);
-                    return scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
+                    return scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, query::getHits);
                 });
             }
         }
@@ -198,12 +198,12 @@ final class DistributedSearch {
                 nextShardQueries.add(new ShardQuery(
                         nextPage, Double.POSITIVE_INFINITY, part.shardQuery().shards()));
             }
-            scheduler.runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+            scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, () -> {
                 addPart(query, part);
                 return true;
             });
         });
-        Hits hits = scheduler.runWork(Scheduler.WorkClass.BACKGROUND, query::getHits);
+        Hits hits = scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, query::getHits);
         long endId = hits.ids().length == limit ? hits.findMaxId() : Long.MAX_VALUE;
         nextShardQueries.removeIf(shardQuery -> shardQuery.query().getAfterId() >= endId);
         return nextShardQueries;

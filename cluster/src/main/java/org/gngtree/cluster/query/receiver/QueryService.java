@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.gngtree.api.Answer;
@@ -51,8 +52,12 @@ public final class QueryService {
     /** Separate, so that a backlog of batches refuses no single query. */
     private final QueryAdmission batchAdmission;
 
+    /** The high half distinguishes the nodes. A collision can only delay or cause a hedge. */
+    private final AtomicLong nextRequestId;
+
     public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests) {
         this.node = node;
+        this.nextRequestId = new AtomicLong((long) node.getName().hashCode() << Integer.SIZE);
         this.catalogReader = catalogReader;
         this.manifests = manifests;
         this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
@@ -148,8 +153,8 @@ public final class QueryService {
                     .findManifest(build)
                     .orElseGet(
                             () -> deadline.runWithDeadline(() -> manifests.getManifest(pinned.catalog(), build.id())));
-            ShardQueryDispatcher dispatcher =
-                    new ShardQueryDispatcher(node, routes, pinned.catalog(), build, deadline, memory);
+            ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
+                    node, routes, pinned.catalog(), build, nextRequestId.getAndIncrement(), deadline, memory);
             List<QueryProgress> results = new DistributedSearch(
                             node.scheduler(),
                             deadline,

@@ -12,6 +12,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.RecentCatalogs;
 import org.gngtree.cluster.query.HitAccumulator;
+import org.gngtree.cluster.query.RunningRequests;
 import org.gngtree.cluster.query.SearchMethods;
 import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.query.SearchRequest;
@@ -32,6 +33,7 @@ final class SearchRelay {
     private final NodeContext node;
     private final SearchRoutes routes;
     private final ConnectionWarmer connectionWarmer;
+    private final RunningRequests runningRequests = new RunningRequests();
 
     SearchRelay(NodeContext node, SearchRoutes routes) {
         this.node = node;
@@ -42,6 +44,7 @@ final class SearchRelay {
 
     void registerHandler() {
         node.rpc().registerHandler(SearchMethods.RELAY, this::relayRequest);
+        node.rpc().registerAsyncHandler(SearchMethods.CHECK_RELAY, runningRequests::checkProgress);
     }
 
     private SearchReply relayRequest(SearchRequest request) {
@@ -57,17 +60,22 @@ final class SearchRelay {
         connectionWarmer.recordUse();
         List<MergedResult> merged = new ArrayList<>();
         for (ShardQuery shardQuery : request.shardQueries()) {
-            merged.add(new MergedResult(shardQuery.query(), SearchMethods.getRowLimit(request), memory));
+            merged.add(new MergedResult(shardQuery.query(), SearchMethods.getHitLimit(request), memory));
         }
         try (Deadline deadline =
                 new Deadline(node.scheduler(), Duration.ofNanos(request.timeoutNanos()), ErrorCode.UNAVAILABLE)) {
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
-                    node, routes, findCatalog(request.build()), request.build(), deadline, memory);
-            dispatcher.runQueries(
-                    "relay",
-                    request.shardQueries(),
-                    DIRECT_PLAN,
-                    part -> merged.get(part.queryIndex()).addResult(part.result()));
+                    node, routes, findCatalog(request.build()), request.build(), request.requestId(), deadline, memory);
+            Runnable removeCall = runningRequests.addCall(request.requestId(), dispatcher::isProgressing);
+            try {
+                dispatcher.runQueries(
+                        "relay",
+                        request.shardQueries(),
+                        DIRECT_PLAN,
+                        part -> merged.get(part.queryIndex()).addResult(part.result()));
+            } finally {
+                removeCall.run();
+            }
             List<SearchResult> results = new ArrayList<>();
             merged.forEach(result -> results.add(result.getResult()));
             return new SearchReply(results, dispatcher.getMaxWorkerNanos());

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.receiver;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -47,37 +48,48 @@ final class ShardQueryDispatcher {
     private final SearchRoutes routes;
     private final Catalog catalog;
     private final BuildKey build;
+    private final long requestId;
     private final Deadline deadline;
     private final RequestMemory memory;
     private final List<Explanation.Step> steps = new ArrayList<>();
     private int callCount;
     private long maxWorkerNanos;
 
+    /** When a worker last confirmed progress. */
+    private volatile long progressNanoTime;
+
+    /** The longest time between two progress checks of the current step. */
+    private volatile Duration checkInterval = Duration.ZERO;
+
     ShardQueryDispatcher(
             NodeContext node,
             SearchRoutes routes,
             Catalog catalog,
             BuildKey build,
+            long requestId,
             Deadline deadline,
             RequestMemory memory) {
         this.node = node;
         this.routes = routes;
         this.catalog = catalog;
         this.build = build;
+        this.requestId = requestId;
+        progressNanoTime = node.scheduler().getNanoTime();
         this.deadline = deadline;
         this.memory = memory;
     }
 
-    /** Runs {@code shardQueries} at the interactive priority. A worker or a relay cancels a part that is large. */
+    /** Runs {@code shardQueries} on the interactive connections. A worker or a relay cancels a part that has too many hits for those. */
     void runQueries(String stepName, List<ShardQuery> shardQueries, QueryPlan plan, Consumer<Part> sink) {
         List<Target> targets = listTargets(shardQueries);
         if (!routes.usesRelays(catalog, plan)) {
             Scatter<Target, Reply> scatter = createInteractiveScatter(
-                    SearchMethods.SEARCH,
-                    routes.getWorkerLatencies(),
-                    shardQueries,
-                    this::orderReplicas,
-                    items -> items);
+                            SearchMethods.SEARCH,
+                            routes.getWorkerLatencies(),
+                            shardQueries,
+                            this::orderReplicas,
+                            items -> items)
+                    .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
             runStep(stepName, scatter, targets, sink);
             return;
         }
@@ -102,10 +114,11 @@ final class ShardQueryDispatcher {
                             index -> relayTargets.addAll(Objects.requireNonNull(targetsByGroup.get(index))));
                     return relayTargets;
                 });
+        scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_RELAY, routes.getRelayLatencies()));
         runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), sink);
     }
 
-    /** Runs {@code shardQueries} with one of the low-priority methods of {@link SearchMethods}. */
+    /** Runs {@code shardQueries} with one of the {@link SearchMethods} for large answers. */
     void runLargeQueries(
             RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries, Consumer<Part> sink) {
         Scatter<Target, Reply> scatter = new Scatter<>(
@@ -114,6 +127,7 @@ final class ShardQueryDispatcher {
                 node.scheduler(),
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
+        scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
         runStep("large", scatter, listTargets(shardQueries), sink);
     }
 
@@ -127,6 +141,11 @@ final class ShardQueryDispatcher {
         Set<String> workers = new HashSet<>();
         shards.stream().forEach(shard -> workers.add(getPreferredWorker(shard)));
         return workers.size();
+    }
+
+    /** Returns whether the slow calls, if any, have been confirmed as progressing. Any thread may call this. */
+    boolean isProgressing() {
+        return !node.tasks().hasElapsed(progressNanoTime, checkInterval);
     }
 
     /** Returns the rounds of calls so far. */
@@ -149,13 +168,31 @@ final class ShardQueryDispatcher {
                 name,
                 targetFunction.apply(items),
                 shardQueries,
-                request -> latencies.timeCall(
-                        name, request.shardQueries().size(), () -> node.peers().startCall(name, method, request)));
-        return new Scatter<>(
-                        callStarter, node.scheduler(), latencies.createHedgePolicy(shardQueries.size()), nodeFunction)
+                request -> latencies.sampleCall(
+                        request.shardQueries().size(), () -> node.peers().startCall(name, method, request)));
+        HedgePolicy hedgePolicy = latencies.createHedgePolicy(shardQueries.size());
+        checkInterval = hedgePolicy.maxDelay().plus(hedgePolicy.minDelay());
+        return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
                 .limitHedging(latencies::tryAcquireHedge)
                 .delayRepeatedHedging()
                 .limitConcurrency(computeCallLimit(shardQueries));
+    }
+
+    /** Other requests avoid a node until it confirms progress or ends the call. */
+    private Scatter.ProgressCheck createProgressCheck(RpcMethod<Long, Boolean> method, WorkerLatencies latencies) {
+        return (name, callEnd) -> {
+            CompletableFuture<Boolean> check = node.peers().startCall(name, method, requestId);
+            latencies.watchCall(
+                    name,
+                    () -> check.thenCompose(isProgressing -> {
+                        if (!isProgressing) {
+                            return callEnd.thenApply(_ -> false);
+                        }
+                        progressNanoTime = node.scheduler().getNanoTime();
+                        return check;
+                    }));
+            return check;
+        };
     }
 
     /** Keeps the messages of a large batch independent of the number of workers. */
@@ -243,7 +280,7 @@ final class ShardQueryDispatcher {
         callCount++;
         long requestBytes = ShardQuery.estimateBytes(sentQueries);
         memory.addBytes(requestBytes);
-        return sender.apply(new SearchRequest(build, deadline.getRemainingNanos(), sentQueries))
+        return sender.apply(new SearchRequest(build, requestId, deadline.getRemainingNanos(), sentQueries))
                 .whenComplete((_, _) -> memory.removeBytes(requestBytes))
                 .thenApply(reply -> {
                     deadline.abortOnFailure(() -> memory.addBytes(reply.countHits() * HitAccumulator.BYTES_PER_HIT));

@@ -1,0 +1,87 @@
+package org.gngtree.cluster.query.worker;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.rows.ShardRows;
+import org.gngtree.cluster.runtime.SearchScheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.search.RowRequest;
+import org.gngtree.core.search.ScopedQuery;
+import org.gngtree.core.search.SearchResult;
+import org.gngtree.core.search.SharedScan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances one {@link SharedScan} in the steps of a {@link SearchScheduler.Job}. A step scans a segment or measures one request in
+ * a row file. A virtual thread waits for rows from the input chunks, so that no search thread does.
+ */
+final class ScanDriver {
+    private static final Duration REMOTE_ROUND_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Tasks tasks;
+    private final SearchScheduler.Job job;
+    private final ShardRows rows;
+    private final List<ScopedQuery> queries;
+    private @Nullable SharedScan scan;
+
+    /** The requests of the current round; none while it is being scanned. */
+    private List<RowRequest> requests = List.of();
+
+    private List<double[]> measurements = new ArrayList<>();
+    private final SortedMap<Integer, RowRequest> missingRequests = new TreeMap<>();
+    private List<SearchResult> results = List.of();
+
+    ScanDriver(Tasks tasks, SearchScheduler.Job job, ShardRows rows, List<ScopedQuery> queries) {
+        this.tasks = tasks;
+        this.job = job;
+        this.rows = rows;
+        this.queries = queries;
+    }
+
+    CompletableFuture<List<SearchResult>> startScan() {
+        return job.startSteps(this::runStep)
+                .thenCompose(_ -> missingRequests.isEmpty()
+                        ? CompletableFuture.completedFuture(results)
+                        : tasks.forkTask(this::measureRemotely).thenCompose(_ -> startScan()));
+    }
+
+    /** Returns false once the scan has finished, or needs rows that no row file provides. */
+    private boolean runStep() {
+        if (scan == null) {
+            scan = new SharedScan(queries);
+        }
+        if (measurements.size() < requests.size()) {
+            RowRequest request = requests.get(measurements.size());
+            ShardRows.PartialMeasurements measured = rows.measureLocally(List.of(request));
+            if (!measured.isComplete()) {
+                missingRequests.put(measurements.size(), request);
+            }
+            measurements.addAll(measured.values());
+        } else if (!missingRequests.isEmpty()) {
+            return false;
+        } else if (!requests.isEmpty()) {
+            scan.acceptMeasurements(measurements);
+            requests = List.of();
+            measurements = new ArrayList<>();
+        } else if (!scan.advanceScan()) {
+            requests = scan.findRowsToMeasure();
+            if (requests.isEmpty()) {
+                results = scan.getResults();
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean measureRemotely() {
+        // These calls are hedged themselves, and another replica would have to make the same ones.
+        job.expectProgressWithin(REMOTE_ROUND_TIMEOUT);
+        measurements = rows.completeRemotely(new ShardRows.PartialMeasurements(measurements, missingRequests));
+        missingRequests.clear();
+        return true;
+    }
+}

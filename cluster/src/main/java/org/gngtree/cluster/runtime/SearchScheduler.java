@@ -1,0 +1,222 @@
+package org.gngtree.cluster.runtime;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the searches of a worker in time slices, and refuses those that it cannot serve soon. Thread-safe.
+ *
+ * <p>A job is cheap until it has used one slice of processor time, and expensive from then on. Each class has a round-robin queue and
+ * its own {@link Scheduler.WorkClass}, so the cost of a search need not be known in advance, and none is cancelled for it. See
+ * journal/processor-shares.md.
+ */
+public final class SearchScheduler {
+    /** The processor time of a slice. */
+    public static final Duration SLICE = Duration.ofMillis(10);
+
+    /** A job that completes no step for this long is not progressing. */
+    private static final Duration STEP_TIMEOUT = Duration.ofMillis(250);
+
+    /** A job that was admitted as cheap needs admission as expensive after this, which a cheap one does not reach before it is compiled. */
+    private static final Duration READMISSION_TIME = SLICE.multipliedBy(3);
+
+    /** The threads beyond the core count overlap reads of rows that are not cached. */
+    private static final int EXTRA_CHEAP_THREAD_COUNT = 3;
+
+    private static final int EXTRA_EXPENSIVE_THREAD_COUNT = 1;
+
+    private final Scheduler scheduler;
+    private final RunQueue cheapQueue;
+    private final RunQueue expensiveQueue;
+
+    public SearchScheduler(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        cheapQueue = new RunQueue(Scheduler.WorkClass.QUERY, scheduler.getCoreCount() + EXTRA_CHEAP_THREAD_COUNT);
+        expensiveQueue = new RunQueue(
+                Scheduler.WorkClass.EXPENSIVE_QUERY, scheduler.getCoreCount() + EXTRA_EXPENSIVE_THREAD_COUNT);
+    }
+
+    /**
+     * Returns the job of a new request, or throws {@link ErrorCode#OVERLOADED} if a backlog that concerns it exceeds {@code maxBacklog}.
+     *
+     * @param isLikelyExpensive whether the backlog of expensive jobs refuses it at once, instead of when it proves expensive
+     */
+    public Job admitJob(Duration maxBacklog, boolean isLikelyExpensive) {
+        cheapQueue.checkBacklog(maxBacklog);
+        if (isLikelyExpensive) {
+            expensiveQueue.checkBacklog(maxBacklog);
+        }
+        return new Job(maxBacklog, isLikelyExpensive);
+    }
+
+    /** The work of one request, which may run on several threads at once. */
+    public final class Job {
+        private final Duration maxBacklog;
+        private final AtomicLong cpuNanos = new AtomicLong();
+        private final AtomicInteger runCount = new AtomicInteger();
+        private volatile boolean isAdmittedAsExpensive;
+        private volatile long progressEndNanoTime;
+
+        private Job(Duration maxBacklog, boolean isAdmittedAsExpensive) {
+            this.maxBacklog = maxBacklog;
+            this.isAdmittedAsExpensive = isAdmittedAsExpensive;
+            expectProgressWithin(STEP_TIMEOUT);
+        }
+
+        /** Calls {@code step}, which should be much shorter than a slice, until it returns false. Dependent actions must not block. */
+        public CompletableFuture<Boolean> startSteps(BooleanSupplier step) {
+            Run run = new Run(this, step);
+            runCount.incrementAndGet();
+            expectProgressWithin(STEP_TIMEOUT);
+            selectQueue().addRun(run);
+            return run.completion.whenComplete((_, _) -> runCount.decrementAndGet());
+        }
+
+        /** Lets the job count as progressing for {@code timeout}, while it waits for something other than a thread. */
+        public void expectProgressWithin(Duration timeout) {
+            progressEndNanoTime = scheduler.getNanoTime() + timeout.toNanos();
+        }
+
+        /** Returns whether the job is slow only because of its cost, or that of other expensive jobs. */
+        public boolean isProgressing() {
+            long nanoTime = scheduler.getNanoTime();
+            return nanoTime - progressEndNanoTime < 0
+                    || (isExpensive()
+                            && runCount.get() > 0
+                            && nanoTime - expensiveQueue.stepNanoTime < STEP_TIMEOUT.toNanos());
+        }
+
+        private boolean isExpensive() {
+            return cpuNanos.get() >= SLICE.toNanos();
+        }
+
+        private RunQueue selectQueue() {
+            return isExpensive() ? expensiveQueue : cheapQueue;
+        }
+
+        private void checkReadmission() {
+            if (!isAdmittedAsExpensive && cpuNanos.get() >= READMISSION_TIME.toNanos()) {
+                expensiveQueue.checkBacklog(maxBacklog);
+                isAdmittedAsExpensive = true;
+            }
+        }
+    }
+
+    /** One call of {@link Job#startSteps}. */
+    private final class Run {
+        private final Job job;
+        private final BooleanSupplier step;
+        private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        private long queuedNanoTime;
+
+        /** The time for which its slices have occupied a thread. */
+        private long threadNanos;
+
+        Run(Job job, BooleanSupplier step) {
+            this.job = job;
+            this.step = step;
+        }
+
+        /** Returns whether steps remain. */
+        boolean runSlice(RunQueue queue) {
+            long startNanoTime = scheduler.getNanoTime();
+            long startCpuNanos = scheduler.getThreadCpuNanos();
+            boolean hasMoreSteps;
+            long elapsedNanos;
+            do {
+                hasMoreSteps = step.getAsBoolean();
+                job.expectProgressWithin(STEP_TIMEOUT);
+                elapsedNanos = scheduler.getNanoTime() - startNanoTime;
+                queue.stepNanoTime = startNanoTime + elapsedNanos;
+                // Reading the processor time takes a system call, so the elapsed time is tested first.
+            } while (hasMoreSteps
+                    && (elapsedNanos < SLICE.toNanos()
+                            || scheduler.getThreadCpuNanos() - startCpuNanos < SLICE.toNanos()));
+            threadNanos += elapsedNanos;
+            job.cpuNanos.addAndGet(scheduler.getThreadCpuNanos() - startCpuNanos);
+            if (hasMoreSteps) {
+                job.checkReadmission();
+            }
+            return hasMoreSteps;
+        }
+    }
+
+    private final class RunQueue {
+        private final Scheduler.WorkClass workClass;
+        private final int threadCount;
+        private final Queue<Run> waitingRuns = new ArrayDeque<>();
+        private int runningCount;
+        private long waitingThreadNanos;
+
+        /** When a step of this class last ended. */
+        private volatile long stepNanoTime = scheduler.getNanoTime();
+
+        RunQueue(Scheduler.WorkClass workClass, int threadCount) {
+            this.workClass = workClass;
+            this.threadCount = threadCount;
+        }
+
+        /**
+         * The backlog is the wait of the next run or, if longer, the time that the waiting runs have taken so far, which estimates
+         * what they still need. The latter does not apply to a few runs, however long.
+         */
+        synchronized void checkBacklog(Duration maxBacklog) {
+            Run next = waitingRuns.peek();
+            long waitNanos = next == null ? 0 : scheduler.getNanoTime() - next.queuedNanoTime;
+            long remainingNanos = waitingRuns.size() < 2 * threadCount ? 0 : waitingThreadNanos / threadCount;
+            if (Math.max(waitNanos, remainingNanos) > maxBacklog.toNanos()) {
+                throw new ApiException(
+                        ErrorCode.OVERLOADED,
+                        "a worker has a backlog of over " + maxBacklog.toSeconds() + " s of searches; retry later");
+            }
+        }
+
+        void addRun(Run run) {
+            synchronized (this) {
+                run.queuedNanoTime = scheduler.getNanoTime();
+                waitingThreadNanos += run.threadNanos;
+                waitingRuns.add(run);
+            }
+            startNextSlice();
+        }
+
+        private void startNextSlice() {
+            Run run = takeRun();
+            if (run == null) {
+                return;
+            }
+            scheduler.startWork(workClass, () -> run.runSlice(this)).whenComplete((hasMoreSteps, error) -> {
+                releaseThread();
+                startNextSlice();
+                if (error != null) {
+                    run.completion.completeExceptionally(error);
+                } else if (hasMoreSteps) {
+                    run.job.selectQueue().addRun(run);
+                } else {
+                    run.completion.complete(true);
+                }
+            });
+        }
+
+        private synchronized @Nullable Run takeRun() {
+            Run run = runningCount < threadCount ? waitingRuns.poll() : null;
+            if (run != null) {
+                runningCount++;
+                waitingThreadNanos -= run.threadNanos;
+            }
+            return run;
+        }
+
+        private synchronized void releaseThread() {
+            runningCount--;
+        }
+    }
+}
