@@ -12,6 +12,9 @@ final class KnownGenerations {
     /** Exceeds every generation, so a node asks the leader for the current one. */
     private static final long AFTER_DELETION = Long.MAX_VALUE;
 
+    /** The generation in a status from release 0.1.0, which refuses a request with {@code known_generation}. */
+    private static final long NOT_REPORTED = 0;
+
     private volatile Map<String, Long> generations = Map.of();
 
     /** Returns the state before a request is sent, through which its reply is recorded. */
@@ -40,7 +43,9 @@ final class KnownGenerations {
         @Nullable
         Long resolveGeneration(String dataset, @Nullable Long requested) {
             Long known = initialGenerations.get(dataset);
-            return known == null || (requested != null && requested > known) ? requested : known;
+            return known == null || known == NOT_REPORTED || (requested != null && requested > known)
+                    ? requested
+                    : known;
         }
 
         /**

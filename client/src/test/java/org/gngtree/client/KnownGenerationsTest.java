@@ -50,6 +50,14 @@ class KnownGenerationsTest {
     }
 
     @Test
+    void statusWithoutGenerationLeavesItUnknown() {
+        KnownGenerations known = new KnownGenerations();
+        known.takeSnapshot().recordReply("prints", 0L);
+
+        assertThat(known.takeSnapshot().resolveGeneration("prints", null)).isNull();
+    }
+
+    @Test
     void everyReadOfEveryViewSendsTheGenerationOfTheLastReply() {
         client.getDataset("d");
         for (Consumer<ClusterApi> read : READS) {
