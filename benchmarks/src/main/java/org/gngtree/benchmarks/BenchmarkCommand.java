@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.NodeRole;
 import org.gngtree.api.QueryPlan;
@@ -20,9 +21,13 @@ import org.gngtree.benchmarks.load.LoadContext;
 import org.gngtree.benchmarks.load.LoadProfile;
 import org.gngtree.benchmarks.load.OpenLoopRunner;
 import org.gngtree.benchmarks.load.QueryOutcome;
+import org.gngtree.benchmarks.load.RangeCalibrator;
+import org.gngtree.benchmarks.load.ResultCache;
 import org.gngtree.benchmarks.report.AnswerCheck;
 import org.gngtree.benchmarks.report.BenchmarkReport;
+import org.gngtree.benchmarks.report.MembershipReport;
 import org.gngtree.benchmarks.report.QueryLog;
+import org.gngtree.benchmarks.report.SummaryTable;
 import org.gngtree.benchmarks.report.Window;
 import org.gngtree.benchmarks.report.WindowReport;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +51,15 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     @Option(names = "--calibration-threads", description = "Concurrent queries while radius and box queries are sized.")
     private int calibrationThreadCount = 16;
 
-    @Option(names = "--check-count", description = "Answers to compare with a full scan after the last window.")
-    private int checkCount = 9;
+    @Option(
+            names = "--check-count",
+            description = "Distinct queries to compare with a full scan after the last window.")
+    private int checkCount = 200;
+
+    @Option(
+            names = "--cache-file",
+            description = "File that keeps the calibrated queries and the scans' answers for later runs.")
+    private @Nullable Path cacheFile;
 
     @Option(names = "--explain", description = "Ask for explanations, and report where the queries spend their time.")
     private boolean explain;
@@ -82,6 +94,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
             if (summary) {
                 System.out.println(report.formatSummary());
             }
+            System.err.println(SummaryTable.formatTable(report));
             List<String> problems = report.listProblems();
             problems.forEach(problem -> System.err.println("error: " + problem));
             return problems.isEmpty() ? 0 : 1;
@@ -93,34 +106,54 @@ abstract class BenchmarkCommand implements Callable<Integer> {
         QueryPlan plan = getQueryPlan();
         ClusterApi api = connection.createControlClient();
         DatasetStatus status = api.getDataset(dataset.getName());
-        long workerCount = api.getClusterStatus().nodes().stream()
+        ClusterStatus clusterStatus = api.getClusterStatus();
+        long workerCount = clusterStatus.nodes().stream()
                 .filter(node -> node.role() == NodeRole.WORKER)
                 .count();
         List<String> endpoints = connection.selectQueryEndpoints(api);
+        DatasetOptions.GeneratedRows rows = dataset.identifyRows(api, status);
         LoadContext context = new LoadContext(
-                profile,
-                connection.createQueryClients(endpoints, profile.clientCount()),
-                status.name(),
-                dataset.createProbeSource(api, status),
-                calibrationThreadCount);
+                profile, connection.createQueryClients(endpoints, profile.clientCount()), status.name(), rows);
+        ResultCache cache = new ResultCache(rows.description());
+        if (cacheFile != null) {
+            cache.readFile(cacheFile);
+        }
+        // An invalid path fails here, before the calibration.
+        saveCache(cache);
 
-        printProgress("calibrating radius and box queries");
+        printProgress("calibrating range queries");
         long calibrationStartNanos = System.nanoTime();
-        ArrivalSchedule schedule = new ArrivalSchedule(context, warmUpSeconds + getPlannedSeconds());
+        RangeCalibrator calibrator = new RangeCalibrator(context, rows.generator(), cache, calibrationThreadCount);
+        ArrivalSchedule schedule;
+        try {
+            schedule = new ArrivalSchedule(context, calibrator::calibrateQueries, warmUpSeconds + getPlannedSeconds());
+        } finally {
+            saveCache(cache);
+        }
         double calibrationSeconds = (System.nanoTime() - calibrationStartNanos) / 1e9;
+        printProgress("the calibration sent " + calibrator.getQueryCount() + " queries");
 
         OpenLoopRunner runner = OpenLoopRunner.startLoad(context, schedule);
         runner.setPlan(plan);
         if (explain) {
             runner.enableExplanations();
         }
-        measureWindow("warm_up", warmUpSeconds, runner);
-        List<Window> windows = measureWindows(api, status.name(), runner);
-        List<QueryOutcome> outcomes = runner.finishLoad();
+        List<Window> windows;
+        List<QueryOutcome> outcomes;
+        MembershipReport membership;
+        try (MembershipMonitor monitor = new MembershipMonitor(api, clusterStatus)) {
+            monitor.startPolling();
+            measureWindow("warm_up", warmUpSeconds, runner);
+            windows = measureWindows(api, status.name(), runner);
+            outcomes = runner.finishLoad();
+            membership = monitor.createReport();
+        }
         QueryLog.writeLog(logWriter, runner.getStartTime(), windows, outcomes);
 
-        printProgress("comparing " + checkCount + " answers with a full scan");
-        AnswerCheck answerCheck = AnswerCheck.checkAnswers(api, status.name(), windows, outcomes, checkCount);
+        printProgress("comparing " + checkCount + " distinct queries with a full scan");
+        AnswerCheck answerCheck = AnswerCheck.checkAnswers(api, status.name(), cache, windows, outcomes, checkCount);
+        saveCache(cache);
+        printProgress("compared " + answerCheck.distinctQueryCount() + " distinct queries");
         Map<String, WindowReport> windowReports = new LinkedHashMap<>();
         windows.forEach(window -> windowReports.put(window.name(), WindowReport.summarizeWindow(window, outcomes)));
         return completeReport(
@@ -136,8 +169,15 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                         schedule.getReusedRangeQueryCount(),
                         windowReports,
                         answerCheck,
+                        membership,
                         null,
                         null));
+    }
+
+    private void saveCache(ResultCache cache) throws IOException {
+        if (cacheFile != null) {
+            cache.writeFile(cacheFile);
+        }
     }
 
     final @Nullable QueryPlan getQueryPlan() {

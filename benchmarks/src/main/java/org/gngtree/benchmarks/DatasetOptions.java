@@ -1,5 +1,6 @@
 package org.gngtree.benchmarks;
 
+import java.util.List;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.QueryRequest;
@@ -26,33 +27,37 @@ final class DatasetOptions {
         return name;
     }
 
+    /** The generator of a dataset's rows, and a text that identifies them. */
+    record GeneratedRows(RowGenerator generator, String description) implements ProbeSource {
+        @Override
+        public float[] generateProbe(long probeIndex, double deviationScale) {
+            float[] probe = new float[generator.getDimension()];
+            generator.generateProbe(probeIndex, deviationScale, probe);
+            return probe;
+        }
+    }
+
     /**
-     * Returns the probe source after checking that the index holds the generator's first row. With another seed or
+     * Returns the generator whose last row the latest version holds under the last id. With another seed or
      * distribution every probe would lie far from all rows, and the latencies would be meaningless.
      */
-    ProbeSource createProbeSource(ClusterApi api, DatasetStatus dataset) {
+    GeneratedRows identifyRows(ClusterApi api, DatasetStatus dataset) {
+        long lastId = Math.max(0, dataset.rowCount() - 1);
         for (boolean sorted : new boolean[] {false, true}) {
             RowGenerator generator = RowGenerator.create(
-                    Distribution.parse(distribution),
-                    seed,
-                    Math.max(1, dataset.rowCount()),
-                    dataset.dimension(),
-                    sorted);
+                    Distribution.parse(distribution), seed, lastId + 1, dataset.dimension(), sorted);
             float[] row = new float[dataset.dimension()];
-            generator.generateRows(0, 1, row);
-            if (api.runQuery(name, QueryRequest.createBox(row, row).withPage(null, 1))
-                            .ids()
-                            .length
-                    > 0) {
-                return (probeIndex, deviationScale) -> {
-                    float[] probe = new float[dataset.dimension()];
-                    generator.generateProbe(probeIndex, deviationScale, probe);
-                    return probe;
-                };
+            generator.generateRows(lastId, 1, row);
+            QueryRequest query = QueryRequest.createBox(row, row).withPage(lastId == 0 ? null : lastId - 1, 1);
+            if (api.runQuery(name, query).ids().length > 0) {
+                return new GeneratedRows(
+                        generator,
+                        List.of(distribution, seed, dataset.rowCount(), dataset.dimension(), sorted)
+                                .toString());
             }
         }
         throw new IllegalArgumentException(
-                "dataset '%s' does not hold the rows of --distribution %s with --data-seed %d"
-                        .formatted(name, distribution, seed));
+                "the latest version of dataset '%s' does not hold the %d rows of --distribution %s with --data-seed %d"
+                        .formatted(name, dataset.rowCount(), distribution, seed));
     }
 }

@@ -14,8 +14,13 @@ final class LoadOptions {
     @Option(names = "--radius-share", description = "Fraction of radius queries.")
     private double radiusShare = 0.1;
 
-    @Option(names = "--box-share", description = "Fraction of box queries. The remaining queries are kNN.")
-    private double boxShare = 0.1;
+    @Option(names = "--cube-share", description = "Fraction of boxes that bound every axis.")
+    private double cubeShare = 0.08;
+
+    @Option(
+            names = "--partial-box-share",
+            description = "Fraction of boxes that bound 2 to 16 axes. The remaining queries are kNN.")
+    private double partialBoxShare = 0.02;
 
     @Option(names = "--k", description = "Neighbours of a kNN query.")
     private int k = 100;
@@ -43,7 +48,8 @@ final class LoadOptions {
                 clientCount,
                 queriesPerSecond,
                 radiusShare,
-                boxShare,
+                cubeShare,
+                partialBoxShare,
                 k,
                 maxHitCount,
                 repeatedShare,

@@ -3,9 +3,13 @@ package org.gngtree.benchmarks.load;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
@@ -22,23 +26,25 @@ public final class ArrivalSchedule {
     private final SplittableRandom random;
     private final ProbeSampler knnSampler;
     private final BurstSampler burstSampler;
-    private final RangeQueryPool radiusQueries;
-    private final RangeQueryPool boxQueries;
+    private final Map<QueryType, RangeQueryPool> rangeQueries = new EnumMap<>(QueryType.class);
     private final Deque<Supplier<Arrival>> pendingBurst = new ArrayDeque<>();
     private long burstNanos;
     private double nextPoissonSeconds;
     private long burstCount;
 
-    /** Calibrates the range queries for a run of {@code plannedSeconds}, which sends queries to the cluster. */
-    public ArrivalSchedule(LoadContext context, double plannedSeconds) {
+    /** Has {@code calibration} size the range queries for {@code plannedSeconds}. A longer run starts with the same queries. */
+    public ArrivalSchedule(
+            LoadContext context, Function<List<RangeTarget>, List<QueryRequest>> calibration, double plannedSeconds) {
         profile = context.profile();
         probeSource = context.probeSource();
         SplittableRandom root = new SplittableRandom(profile.seed());
         random = root.split();
         knnSampler = new ProbeSampler(profile, root.split());
         burstSampler = new BurstSampler(probeSource, root.split());
-        radiusQueries = RangeQueryPool.calibratePool(QueryType.RADIUS, context, plannedSeconds, root.split());
-        boxQueries = RangeQueryPool.calibratePool(QueryType.BOX, context, plannedSeconds, root.split());
+        for (QueryType type : EnumSet.complementOf(EnumSet.of(QueryType.KNN))) {
+            rangeQueries.put(
+                    type, RangeQueryPool.calibratePool(type, context, calibration, plannedSeconds, root.split()));
+        }
         advancePoissonTime();
         prepareBurst();
     }
@@ -78,16 +84,18 @@ public final class ArrivalSchedule {
 
     /** Returns how many range queries were used again because the run outlasted the planned duration. */
     public long getReusedRangeQueryCount() {
-        return radiusQueries.getReusedCount() + boxQueries.getReusedCount();
+        return rangeQueries.values().stream()
+                .mapToLong(RangeQueryPool::getReusedCount)
+                .sum();
     }
 
     private LoadQuery drawQuery() {
         double value = random.nextDouble();
-        if (value < profile.radiusShare()) {
-            return radiusQueries.takeQuery();
-        }
-        if (value < profile.radiusShare() + profile.boxShare()) {
-            return boxQueries.takeQuery();
+        for (Map.Entry<QueryType, RangeQueryPool> pool : rangeQueries.entrySet()) {
+            value -= profile.getShare(pool.getKey());
+            if (value < 0) {
+                return pool.getValue().takeQuery();
+            }
         }
         Probe probe = knnSampler.drawProbe();
         return createKnnQuery(probe.kind(), probe.generateVector(probeSource));

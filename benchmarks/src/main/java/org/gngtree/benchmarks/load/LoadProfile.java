@@ -12,7 +12,8 @@ public record LoadProfile(
         int clientCount,
         double queriesPerSecond,
         double radiusShare,
-        double boxShare,
+        double cubeShare,
+        double partialBoxShare,
         int k,
         int maxHitCount,
         double repeatedShare,
@@ -24,8 +25,9 @@ public record LoadProfile(
         requireRange("clients", clientCount, 1, 10_000);
         requireRange("rate", queriesPerSecond, 0, 100_000);
         requireRange("radius share", radiusShare, 0, 1);
-        requireRange("box share", boxShare, 0, 1);
-        requireRange("radius share + box share", radiusShare + boxShare, 0, 1);
+        requireRange("cube share", cubeShare, 0, 1);
+        requireRange("partial box share", partialBoxShare, 0, 1);
+        requireRange("radius share + cube share + partial box share", radiusShare + cubeShare + partialBoxShare, 0, 1);
         requireRange("k", k, 1, 10_000);
         requireRange("max hits", maxHitCount, 1, 9_999);
         requireRange("repeated share", repeatedShare, 0, 1);
@@ -40,7 +42,8 @@ public record LoadProfile(
                 clientCount,
                 newQueriesPerSecond,
                 radiusShare,
-                boxShare,
+                cubeShare,
+                partialBoxShare,
                 k,
                 maxHitCount,
                 repeatedShare,
@@ -55,7 +58,8 @@ public record LoadProfile(
                 clientCount,
                 queriesPerSecond,
                 radiusShare,
-                boxShare,
+                cubeShare,
+                partialBoxShare,
                 newK,
                 maxHitCount,
                 repeatedShare,
@@ -67,9 +71,10 @@ public record LoadProfile(
 
     double getShare(QueryType type) {
         return switch (type) {
-            case KNN -> 1 - radiusShare - boxShare;
+            case KNN -> 1 - radiusShare - cubeShare - partialBoxShare;
             case RADIUS -> radiusShare;
-            case BOX -> boxShare;
+            case CUBE -> cubeShare;
+            case PARTIAL_BOX -> partialBoxShare;
         };
     }
 

@@ -1,21 +1,16 @@
 package org.gngtree.benchmarks.load;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.gngtree.api.ClusterApi;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.benchmarks.load.ProbeSampler.Probe;
 
 /**
- * The radius or box queries of a run, calibrated before it starts. When all have been used they are used again, and
+ * The range queries of one type, calibrated before a run starts. When all have been used they are used again, and
  * are then reported as repeated. Not thread-safe.
  */
 final class RangeQueryPool {
@@ -28,7 +23,11 @@ final class RangeQueryPool {
 
     /** Calibrates enough queries for {@code plannedSeconds}, with target hit counts uniform up to the limit. */
     static RangeQueryPool calibratePool(
-            QueryType type, LoadContext context, double plannedSeconds, SplittableRandom random) {
+            QueryType type,
+            LoadContext context,
+            Function<List<RangeTarget>, List<QueryRequest>> calibration,
+            double plannedSeconds,
+            SplittableRandom random) {
         LoadProfile profile = context.profile();
         double expectedCount = profile.queriesPerSecond() * profile.getShare(type) * plannedSeconds;
         // The margin is three standard deviations of the Poisson count.
@@ -36,29 +35,17 @@ final class RangeQueryPool {
         ProbeSampler sampler = new ProbeSampler(profile, random.split());
         List<Probe> probes =
                 Stream.generate(sampler::drawProbe).limit(queryCount).toList();
-        Map<Probe, CompletableFuture<LoadQuery>> calibrations = new HashMap<>();
-        ExecutorService executor = Executors.newFixedThreadPool(context.calibrationThreadCount());
-        try {
-            for (Probe probe : new LinkedHashSet<>(probes)) {
-                ClusterApi client = context.clients().get(random.nextInt(profile.clientCount()));
-                RangeCalibrator calibrator = new RangeCalibrator(client, context.dataset(), profile.maxHitCount());
-                int targetHitCount = 1 + random.nextInt(profile.maxHitCount());
-                Supplier<LoadQuery> calibration = () -> {
-                    float[] vector = probe.generateVector(context.probeSource());
-                    QueryRequest request = type == QueryType.BOX
-                            ? calibrator.calibrateBox(vector, targetHitCount)
-                            : calibrator.calibrateRadius(vector, targetHitCount);
-                    return new LoadQuery(type, probe.kind(), request);
-                };
-                calibrations.put(probe, CompletableFuture.supplyAsync(calibration, executor));
-            }
-            return new RangeQueryPool(probes.stream()
-                    .map(calibrations::get)
-                    .map(CompletableFuture::join)
-                    .toList());
-        } finally {
-            executor.shutdownNow();
+        List<Probe> distinctProbes = probes.stream().distinct().toList();
+        List<QueryRequest> requests = calibration.apply(distinctProbes.stream()
+                .map(probe -> RangeTarget.drawTarget(
+                        type, probe.generateVector(context.probeSource()), profile.maxHitCount(), random))
+                .toList());
+        Map<Probe, LoadQuery> queriesByProbe = new HashMap<>();
+        for (int index = 0; index < distinctProbes.size(); index++) {
+            Probe probe = distinctProbes.get(index);
+            queriesByProbe.put(probe, new LoadQuery(type, probe.kind(), requests.get(index)));
         }
+        return new RangeQueryPool(probes.stream().map(queriesByProbe::get).toList());
     }
 
     LoadQuery takeQuery() {

@@ -27,9 +27,10 @@ public record BenchmarkReport(
         long reusedRangeQueryCount,
         Map<String, WindowReport> windows,
         AnswerCheck answerCheck,
+        MembershipReport membership,
         @Nullable RebuildReport rebuild,
         @Nullable Map<String, LargeQueryClient.Summary> largeQueries) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     public BenchmarkReport withRebuild(RebuildReport newRebuild) {
         return new BenchmarkReport(
@@ -43,6 +44,7 @@ public record BenchmarkReport(
                 reusedRangeQueryCount,
                 windows,
                 answerCheck,
+                membership,
                 newRebuild,
                 largeQueries);
     }
@@ -59,6 +61,7 @@ public record BenchmarkReport(
                 reusedRangeQueryCount,
                 windows,
                 answerCheck,
+                membership,
                 rebuild,
                 newLargeQueries);
     }

@@ -32,7 +32,7 @@ public final class QueryLog {
             QueryOutcome.@Nullable Failure error,
             QueryRequest request) {}
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private QueryLog() {}
 

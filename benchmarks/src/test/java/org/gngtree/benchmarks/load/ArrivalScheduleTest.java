@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +12,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gngtree.api.Answer;
-import org.gngtree.api.ClusterApi;
-import org.gngtree.benchmarks.FakeApi;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +60,8 @@ class ArrivalScheduleTest {
     void typesAndProbeKindsHaveTheirShares() {
         assertShare(poissonArrivals, query -> query.type() == QueryType.KNN, 0.8);
         assertShare(poissonArrivals, query -> query.type() == QueryType.RADIUS, 0.1);
-        assertShare(poissonArrivals, query -> query.type() == QueryType.BOX, 0.1);
+        assertShare(poissonArrivals, query -> query.type() == QueryType.CUBE, 0.08);
+        assertShare(poissonArrivals, query -> query.type() == QueryType.PARTIAL_BOX, 0.02);
         for (QueryType type : QueryType.values()) {
             List<Arrival> arrivals = selectArrivals(poissonArrivals, query -> query.type() == type);
             assertShare(arrivals, query -> query.kind() == ProbeKind.REPEATED, 0.3);
@@ -121,6 +118,13 @@ class ArrivalScheduleTest {
     }
 
     @Test
+    void longerRunStartsWithTheSameQueries() {
+        assertThat(takeArrivals(createSchedule(50, 40, 1, 60), 20))
+                .usingRecursiveComparison()
+                .isEqualTo(takeArrivals(createSchedule(50, 40, 1, 20), 20));
+    }
+
+    @Test
     void reusedRangeQueriesAreReportedAsRepeated() {
         ArrivalSchedule schedule = createSchedule(50, 0, 1, 10);
         List<Arrival> range = selectArrivals(takeArrivals(schedule, 100), query -> query.type() != QueryType.KNN);
@@ -137,11 +141,14 @@ class ArrivalScheduleTest {
     }
 
     private static ArrivalSchedule createSchedule(double rate, int burstSize, long seed, double plannedSeconds) {
-        LoadProfile profile = new LoadProfile(60, rate, 0.1, 0.1, 100, 1000, 0.3, 0.1, burstSize, 10, seed);
-        ClusterApi api = FakeApi.createQueryApi("runQuery", _ -> new Answer(1, new long[500], new double[] {1}, 0));
+        LoadProfile profile = new LoadProfile(60, rate, 0.1, 0.08, 0.02, 100, 1000, 0.3, 0.1, burstSize, 10, seed);
         ProbeSource source = (index, scale) -> new float[] {index & 0xFFFFFF, (index >>> 24) & 0xFFFFFF, (float) scale};
         return new ArrivalSchedule(
-                new LoadContext(profile, Collections.nCopies(60, api), "prints", source, 2), plannedSeconds);
+                new LoadContext(profile, List.of(), "prints", source),
+                targets -> targets.stream()
+                        .map(target -> target.createBox(target.hitCount()))
+                        .toList(),
+                plannedSeconds);
     }
 
     private static List<Arrival> takeArrivals(ArrivalSchedule schedule, int seconds) {

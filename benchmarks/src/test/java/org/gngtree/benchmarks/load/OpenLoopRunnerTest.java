@@ -32,10 +32,10 @@ class OpenLoopRunnerTest {
                 default -> new Answer(1, new long[] {4}, new double[] {0.5}, 0);
             };
         });
-        LoadProfile profile = new LoadProfile(1, 100, 0, 0, 1, 1, 0, 0, 0, 10, 1);
-        LoadContext context = new LoadContext(profile, List.of(api), "prints", (_, _) -> new float[1], 1);
+        LoadProfile profile = new LoadProfile(1, 100, 0, 0, 0, 1, 1, 0, 0, 0, 10, 1);
+        LoadContext context = new LoadContext(profile, List.of(api), "prints", (_, _) -> new float[1]);
 
-        OpenLoopRunner runner = OpenLoopRunner.startLoad(context, new ArrivalSchedule(context, 1));
+        OpenLoopRunner runner = OpenLoopRunner.startLoad(context, new ArrivalSchedule(context, _ -> List.of(), 1));
         received.await();
         long releaseNanos = runner.getElapsedNanos();
         release.complete(null);

@@ -18,29 +18,61 @@ import org.gngtree.benchmarks.FakeApi;
 import org.gngtree.benchmarks.load.ProbeKind;
 import org.gngtree.benchmarks.load.QueryOutcome;
 import org.gngtree.benchmarks.load.QueryType;
+import org.gngtree.benchmarks.load.ResultCache;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AnswerCheckTest {
     private static final List<Window> WINDOWS = List.of(
             new Window("idle", 0, 100 * MILLISECOND), new Window("after", 100 * MILLISECOND, 200 * MILLISECOND));
 
-    @Test
-    void sampleCoversEachWindowAndTypeOnTheVersionThatAnswered() {
-        List<String> scans = new ArrayList<>();
-        AnswerCheck check = checkAnswers(6, request -> {
-            scans.add(request.type() + request.version());
-            return TestOutcomes.createAnswer(request.version());
-        });
+    private final ResultCache cache = new ResultCache("rows");
+    private final List<Integer> batchSizes = new ArrayList<>();
+    private final List<QueryOutcome> outcomes = new ArrayList<>(List.of(TestOutcomes.createFailed(0, 5)));
 
-        assertThat(scans).containsExactlyInAnyOrder("knn1", "knn2", "radius1", "radius2", "box1", "box2");
-        assertThat(check).isEqualTo(new AnswerCheck(6, 0, 0, List.of()));
+    /** Creates a run with 200 answers and one error, in which the version changes between the windows. */
+    @BeforeEach
+    void addAnswers() {
+        for (int millis = 0; millis < 200; millis++) {
+            QueryType type = QueryType.values()[millis % 100 < 4 ? millis % 100 : 0];
+            outcomes.add(TestOutcomes.createAnswered(type, ProbeKind.ORDINARY, millis, 5, 1 + millis / 100));
+        }
     }
 
     @Test
-    void oversizedSampleChecksEveryAnswerOnce() {
-        assertThat(checkAnswers(1000, request -> TestOutcomes.createAnswer(request.version()))
-                        .matchCount())
+    void sampleCoversEachTypeOnEachVersion() {
+        Map<String, Integer> counts = Map.of("knn", 1, "radius", 1, "cube", 1, "partial_box", 1);
+
+        assertThat(checkAnswers(8, _ -> TestOutcomes.createAnswer(2)))
+                .isEqualTo(new AnswerCheck(8, 0, 0, 8, Map.of(1L, counts, 2L, counts), List.of()));
+    }
+
+    @Test
+    void oversizedSampleChecksEveryAnswerWithOneScan() {
+        assertThat(checkAnswers(1000, _ -> TestOutcomes.createAnswer(2)).matchCount())
                 .isEqualTo(200);
+        assertThat(batchSizes).containsExactly(200);
+    }
+
+    @Test
+    void repetitionsAreComparedButDoNotCountAsDistinct() {
+        outcomes.addAll(List.copyOf(outcomes));
+
+        AnswerCheck check = checkAnswers(50, _ -> TestOutcomes.createAnswer(2));
+
+        assertThat(check.distinctQueryCount()).isEqualTo(50);
+        assertThat(check.matchCount()).isEqualTo(100);
+    }
+
+    @Test
+    void laterRunComparesWithCachedScansAndScansOnlyForTheRest() {
+        checkAnswers(40, _ -> new Answer(1, new long[0], null, 0));
+
+        AnswerCheck check = checkAnswers(50, _ -> TestOutcomes.createAnswer(2));
+
+        assertThat(batchSizes).containsExactly(40, 10);
+        assertThat(check.mismatchCount()).isEqualTo(40);
+        assertThat(check.matchCount()).isEqualTo(10);
     }
 
     @Test
@@ -62,22 +94,15 @@ class AnswerCheckTest {
             throw new ApiException(ErrorCode.NOT_FOUND, "not retained");
         });
 
-        assertThat(check).isEqualTo(new AnswerCheck(0, 0, 1, List.of("The scan of version 1 failed: not retained")));
+        assertThat(check).isEqualTo(new AnswerCheck(0, 0, 1, 0, Map.of(), List.of("The scan failed: not retained")));
     }
 
-    /** Checks a run with 200 answers and one error, in which the version changes between the windows. */
-    private static AnswerCheck checkAnswers(int sampleSize, Function<QueryRequest, Answer> scan) {
-        List<QueryOutcome> outcomes = new ArrayList<>(List.of(TestOutcomes.createFailed(0, 5)));
-        for (int millis = 0; millis < 200; millis++) {
-            QueryType type = QueryType.values()[millis % 100 < 3 ? millis % 100 : 0];
-            outcomes.add(TestOutcomes.createAnswered(type, ProbeKind.ORDINARY, millis, 5, 1 + millis / 100));
-        }
+    private AnswerCheck checkAnswers(int sampleSize, Function<QueryRequest, Answer> scan) {
         ClusterApi api = FakeApi.createApi(Map.of("runScanBatch", arguments -> {
             QueryBatchRequest batch = (QueryBatchRequest) arguments[1];
-            return batch.queries().stream()
-                    .map(query -> scan.apply(query.withVersion(batch.version())))
-                    .toList();
+            batchSizes.add(batch.queries().size());
+            return batch.queries().stream().map(scan).toList();
         }));
-        return AnswerCheck.checkAnswers(api, "prints", WINDOWS, outcomes, sampleSize);
+        return AnswerCheck.checkAnswers(api, "prints", cache, WINDOWS, outcomes, sampleSize);
     }
 }

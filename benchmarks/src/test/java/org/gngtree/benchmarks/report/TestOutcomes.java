@@ -42,11 +42,11 @@ final class TestOutcomes {
             long latencyMillis,
             AnswerSummary answer,
             QueryOutcome.Failure failure) {
-        float[] probe = {1};
+        float[] probe = {(float) intendedMillis};
         QueryRequest request = switch (type) {
             case KNN -> QueryRequest.createKnn(probe, 2);
             case RADIUS -> QueryRequest.createRadius(probe, 1);
-            case BOX -> QueryRequest.createBox(probe, probe);
+            case CUBE, PARTIAL_BOX -> QueryRequest.createBox(probe, probe);
         };
         Arrival arrival = new Arrival(intendedMillis * MILLISECOND, 0, new LoadQuery(type, kind, request));
         return new QueryOutcome(

@@ -43,7 +43,7 @@ class WindowReportTest {
                         createAnswered(QueryType.RADIUS, ProbeKind.REPEATED, 1000, 10, 1),
                         createAnswered(QueryType.KNN, ProbeKind.BURST, 1500, 10, 2),
                         createFailed(1999, 30_000),
-                        createAnswered(QueryType.BOX, ProbeKind.DISTANT, 2000, 10, 2)));
+                        createAnswered(QueryType.CUBE, ProbeKind.DISTANT, 2000, 10, 2)));
 
         assertThat(report.all().queryCount()).isEqualTo(3);
         assertThat(report.all().errorCount()).isEqualTo(1);
@@ -71,12 +71,12 @@ class WindowReportTest {
                 log,
                 Instant.EPOCH,
                 List.of(WINDOW),
-                List.of(createAnswered(QueryType.BOX, ProbeKind.DISTANT, 500, 10, 1), createFailed(1500, 20)));
+                List.of(createAnswered(QueryType.CUBE, ProbeKind.DISTANT, 500, 10, 1), createFailed(1500, 20)));
 
         assertThat(log.toString().lines())
                 .satisfiesExactly(
                         line -> assertThat(line)
-                                .contains("\"type\":\"box\"", "\"latency_ms\":10.0")
+                                .contains("\"type\":\"cube\"", "\"latency_ms\":10.0")
                                 .doesNotContain("window"),
                         line -> assertThat(line).contains("\"window\":\"build\"", "\"code\":\"unavailable\""));
     }
