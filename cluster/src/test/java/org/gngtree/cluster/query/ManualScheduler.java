@@ -3,21 +3,18 @@ package org.gngtree.cluster.query;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Scheduler;
 
-/** A clock that the test advances. Work runs on the calling thread, after an action that stands for its wait. */
+/** A clock that the test advances. Work runs on the calling thread. */
 public final class ManualScheduler implements Scheduler {
+    private final Queue<StartedWork> startedWork = new ArrayDeque<>();
     private long nanoTime;
-    private Runnable nextWait = () -> {};
 
     public void advanceTime(Duration duration) {
         nanoTime += duration.toNanos();
-    }
-
-    /** Runs {@code action} while the next unit of work waits for a thread. */
-    public void delayNextWork(Runnable action) {
-        nextWait = action;
     }
 
     @Override
@@ -57,13 +54,26 @@ public final class ManualScheduler implements Scheduler {
 
     @Override
     public <T> T runWork(WorkClass workClass, Work<T> work) {
-        Runnable wait = nextWait;
-        nextWait = () -> {};
-        wait.run();
         try {
             return work.run();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
+
+    @Override
+    public <T> CompletableFuture<T> startWork(WorkClass workClass, Work<T> work) {
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        startedWork.add(new StartedWork(workClass, start));
+        return start.thenApply(_ -> runWork(workClass, work));
+    }
+
+    /** Runs the oldest unit of {@link #startWork}, and returns its class. */
+    public WorkClass runNextWork() {
+        StartedWork next = startedWork.remove();
+        next.start.complete(true);
+        return next.workClass;
+    }
+
+    private record StartedWork(WorkClass workClass, CompletableFuture<Boolean> start) {}
 }

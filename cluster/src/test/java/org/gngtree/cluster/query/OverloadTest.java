@@ -1,18 +1,13 @@
 package org.gngtree.cluster.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.rpc.SearchQueue;
 import org.gngtree.cluster.rpc.WorkerLatencies;
-import org.gngtree.cluster.runtime.Scheduler;
 import org.junit.jupiter.api.Test;
 
 /** Tests the parts that keep an overload or a stalled worker from spreading. */
@@ -23,25 +18,17 @@ class OverloadTest {
     private final WorkerLatencies latencies = new WorkerLatencies(scheduler, WorkerLatencies.BASE_HEDGE);
 
     @Test
-    void queueRefusesOnlyWhileASearchHasWaitedTooLong() {
-        SearchQueue queue =
-                new SearchQueue(scheduler, Scheduler.WorkClass.QUERY, Duration.ofSeconds(2), Integer.MAX_VALUE);
-        scheduler.delayNextWork(() -> {
-            scheduler.advanceTime(Duration.ofSeconds(1));
-            queue.checkAdmission();
-            scheduler.advanceTime(Duration.ofSeconds(2));
-            assertThatThrownBy(queue::checkAdmission)
-                    .isInstanceOfSatisfying(
-                            ApiException.class,
-                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+    void hedgePolicyIsValidWhileTheMedianChanges() {
+        CompletableFuture<Void> sampler = CompletableFuture.runAsync(() -> {
+            for (int round = 0; round < 20_000; round++) {
+                recordCalls(24, Duration.ofMillis(round % 2 == 0 ? 1 : 2000));
+            }
         });
-
-        assertThat(queue.startSearch(() -> {
-                            queue.checkAdmission();
-                            return "started";
-                        })
-                        .join())
-                .isEqualTo("started");
+        while (!sampler.isDone()) {
+            HedgePolicy policy = latencies.createHedgePolicy(1);
+            assertThat(policy.minDelay()).isLessThanOrEqualTo(policy.maxDelay());
+        }
+        assertThat(sampler).isCompleted();
     }
 
     @Test

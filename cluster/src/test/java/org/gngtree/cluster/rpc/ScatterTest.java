@@ -70,6 +70,32 @@ class ScatterTest {
     }
 
     @Test
+    void hedgesOnlyTheSlowCallsWhoseNodesDoNotConfirmProgress() {
+        AtomicInteger confirmationCount = new AtomicInteger();
+        CompletableFuture<String> progressingCall = new CompletableFuture<>();
+        Scatter<String, String> scatter = new Scatter<>(
+                (node, _) -> switch (node) {
+                    case "progressing" -> progressingCall;
+                    case "substitute" -> CompletableFuture.completedFuture(node);
+                    default -> new CompletableFuture<>();
+                },
+                scheduler,
+                POLICY,
+                item -> List.of(item, "substitute"));
+        scatter.checkProgressWith((node, _) -> {
+            if (node.equals("progressing") && confirmationCount.incrementAndGet() == 10) {
+                progressingCall.complete(node);
+            }
+            return node.equals("paused")
+                    ? new CompletableFuture<>()
+                    : CompletableFuture.completedFuture(node.equals("progressing"));
+        });
+
+        assertThat(scatter.collectReplies(List.of("progressing", "stalled", "paused")))
+                .containsExactlyInAnyOrder("progressing", "substitute", "substitute");
+    }
+
+    @Test
     void keepsTheCallsInFlightWithinTheLimit() {
         AtomicInteger callCount = new AtomicInteger();
         AtomicInteger maxCallCount = new AtomicInteger();
