@@ -23,25 +23,19 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.config.ClusterSettings;
-import org.gngtree.cluster.config.NodeDescriptor;
-import org.gngtree.cluster.runtime.NodeRuntime;
-import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.shard.ChunkFile;
-import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,8 +45,7 @@ class LostHistoryTest {
     private static final String DATASET = "prints";
     private static final int ROW_COUNT = 3000;
 
-    private final ScriptedCluster scripted = new ScriptedCluster(this::startNode);
-    private Duration workerSyncDelay = Duration.ZERO;
+    private final ScriptedCluster scripted = new ScriptedCluster();
 
     @ParameterizedTest(name = "workers restart: {0}")
     @ValueSource(booleans = {false, true})
@@ -99,7 +92,7 @@ class LostHistoryTest {
             Runnable restoreLog = scripted.cluster.backUpLog();
             runBuild();
 
-            workerSyncDelay = Duration.ofMillis(500);
+            delayWorkerHeartbeats(Duration.ofMillis(500));
             restoreCoordinators(restoreLog);
             SimulatedNode receiver = scripted.cluster.getNode(receiverName);
             while (receiver.findApi() == null) {
@@ -123,7 +116,7 @@ class LostHistoryTest {
             Runnable restoreLog = scripted.cluster.backUpLog();
             runBuild();
 
-            workerSyncDelay = Duration.ofSeconds(10);
+            delayWorkerHeartbeats(Duration.ofSeconds(10));
             scripted.client.sleep(Duration.ofSeconds(1));
             restartNodes(node -> !node.isWorker(), () -> {
                 restoreLog.run();
@@ -165,6 +158,34 @@ class LostHistoryTest {
             assertThat(scripted.client.callWithRetries("list builds", ClusterApi::listBuilds))
                     .extracting(BuildStatus::state)
                     .containsExactly(BuildState.COMMITTED);
+        });
+    }
+
+    /** The old log grows past the revision of the workers, which reach every node but cannot call the leader. */
+    @Test
+    void nodeAdoptsNoConflictingHistoryFromAPeer() {
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            runBuild();
+            long lostRevision = scripted.cluster.getCommittedCatalog().revision();
+
+            delayWorkerHeartbeats(Duration.ofHours(1));
+            restoreCoordinators(restoreLog);
+            scripted.client.sleep(Duration.ofSeconds(20));
+            SimulatedNode coordinator = scripted.cluster.getNode("coordinator-0");
+            while (scripted.cluster.getCommittedCatalog().revision() <= lostRevision) {
+                scripted.client.callNode(coordinator, api -> api.setRetention(DATASET, 5, null));
+            }
+            scripted.client.sleep(Duration.ofSeconds(10));
+
+            QueryRequest query = QueryRequest.createKnn(new float[4], 1);
+            for (SimulatedNode worker : scripted.cluster.listNodes(SimulatedNode::isWorker)) {
+                assertThat(scripted.client
+                                .callNode(worker, api -> api.runQuery(DATASET, query))
+                                .version())
+                        .isEqualTo(1);
+            }
         });
     }
 
@@ -222,26 +243,10 @@ class LostHistoryTest {
         return true;
     }
 
-    private ClusterApi startNode(
-            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
-        Transport transport = new Transport() {
-            @Override
-            public CompletableFuture<byte[]> sendRequest(
-                    String address, TrafficClass trafficClass, String method, byte[] request) {
-                boolean isDelayed = log == null && workerSyncDelay.isPositive() && method.equals("leader.sync");
-                CompletableFuture<?> delay = isDelayed
-                        ? runtime.scheduler().startTimer(workerSyncDelay)
-                        : CompletableFuture.completedFuture(true);
-                return delay.thenCompose(_ -> runtime.transport().sendRequest(address, trafficClass, method, request));
-            }
-
-            @Override
-            public void startListening(Handler handler) {
-                runtime.transport().startListening(handler);
-            }
-        };
-        return NodeFactory.PRODUCTION.startNode(
-                descriptor, settings, new NodeRuntime(runtime.scheduler(), transport, runtime.disk()), log);
+    private void delayWorkerHeartbeats(Duration delay) {
+        scripted.cluster
+                .getNetwork()
+                .delayCalls(name -> scripted.cluster.getNode(name).isWorker(), "leader.sync", delay);
     }
 
     private Optional<ErrorCode> findErrorCode(SimulatedNode node, Consumer<ClusterApi> request) {

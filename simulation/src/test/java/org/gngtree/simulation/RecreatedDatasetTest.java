@@ -66,6 +66,7 @@ class RecreatedDatasetTest {
                     .getNetwork()
                     .addPartition(
                             (source, target) -> List.of(source, target).containsAll(List.of(name, "coordinator-0")));
+            scenario.cluster.getNetwork().delayCalls(name::equals, "catalog.fetch", Duration.ofDays(1));
             long newGeneration = recreateDataset().generation();
 
             assertThat(newGeneration).isGreaterThan(oldGeneration);

@@ -149,9 +149,9 @@ class RemoteRowsTest {
             QueryRequest request = scripted.queries.createFullRadiusQuery().withMinVersion(1L);
             scenario.requireAnswer(receiver, request);
 
-            assertThat(others)
-                    .anyMatch(node ->
-                            scripted.queries.sendQuery(node, request, false, 1).isPresent());
+            // The others can learn of the version only from a peer, and have not asked one yet.
+            assertThat(scenario.takeCallCount("catalog.fetch")).isZero();
+            others.forEach(node -> scenario.requireAnswer(node, request));
             recovery.join().run();
             scripted.builds.awaitBuild(buildId);
         });

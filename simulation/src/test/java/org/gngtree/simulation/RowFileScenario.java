@@ -123,7 +123,7 @@ final class RowFileScenario {
         assertThat(scripted.queries.sendQuery(node, request, false, 1)).isEmpty();
     }
 
-    /** Adds a draining worker without files that has served the current version, and cuts it off from the coordinators. */
+    /** Adds a draining worker without files that has served the current version, and cuts it off from all catalog updates. */
     SimulatedNode addIsolatedReceiver() {
         cluster.addWorker("zone-0");
         SimulatedNode receiver = cluster.getNodes().getLast();
@@ -131,6 +131,7 @@ final class RowFileScenario {
         scripted.client.runWithRetries("drain", api -> api.setDraining(receiver.getName(), true, null));
         requireAnswer(receiver, scripted.queries.createFullRadiusQuery());
         isolateFromCoordinators(List.of(receiver));
+        cluster.getNetwork().delayCalls(receiver.getName()::equals, "catalog.fetch", Duration.ofDays(1));
         scripted.client.sleep(Duration.ofSeconds(10));
         return receiver;
     }

@@ -17,7 +17,16 @@ public record CatalogUpdate(byte @Nullable [] snapshot, long baseRevision, List<
 
     /** Returns the result of this update, which was requested for the catalog {@code requested}. */
     public Catalog applyTo(Catalog requested) {
-        Catalog result = snapshot == null ? requested : CatalogFormat.decodeValue(snapshot, Catalog.class);
+        return applyEntries(decodeBase(requested));
+    }
+
+    /** Returns the catalog of {@code baseRevision}. */
+    public Catalog decodeBase(Catalog requested) {
+        return snapshot == null ? requested : CatalogFormat.decodeValue(snapshot, Catalog.class);
+    }
+
+    public Catalog applyEntries(Catalog base) {
+        Catalog result = base;
         for (byte[] bytes : entries) {
             result = LogEntry.fromBytes(bytes).applyTo(result, bytes).catalog();
         }

@@ -22,9 +22,7 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
 
     /** Applies the command. A rejected command only advances the revision. {@code bytes} is this entry's encoding. */
     Transition applyTo(Catalog catalog, byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        long historyHash = catalog.historyHash() * 0x9E3779B97F4A7C15L + checksum.getValue();
+        long historyHash = extendHistoryHash(catalog.historyHash(), bytes);
         long appenderId = Objects.requireNonNullElse(leaderId, 0L);
         HistoryPosition position = new HistoryPosition(appenderId, catalog.revision() + 1);
         try {
@@ -37,6 +35,12 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
                     new CatalogEditor(catalog, fencingTerm).toCatalog(historyHash, appenderId),
                     new CommandResult(position, 0, error.getCode(), String.valueOf(error.getMessage())));
         }
+    }
+
+    static long extendHistoryHash(long historyHash, byte[] entryBytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(entryBytes);
+        return historyHash * 0x9E3779B97F4A7C15L + checksum.getValue();
     }
 
     record Transition(Catalog catalog, CommandResult result) {}

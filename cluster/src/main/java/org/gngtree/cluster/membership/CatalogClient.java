@@ -2,12 +2,16 @@ package org.gngtree.cluster.membership;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -26,13 +30,7 @@ import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
-/**
- * This node's replica of the catalog, and its connection to the leader.
- *
- * <p>The replica holds committed state only, but may lag. It lives in memory, so a restarted node knows nothing until
- * a leader has answered it, and an old disk can never bring back an old catalog. It never moves to a history that
- * lacks a revision which this node has applied, except after a forced recovery.
- */
+/** This node's connection to the leader, through which it commits commands and updates its {@link CatalogReplica}. */
 public final class CatalogClient {
     /** Covers the detection of an unresponsive leader and an election. */
     private static final Duration LEADER_SEARCH_TIMEOUT = Duration.ofSeconds(8);
@@ -44,12 +42,12 @@ public final class CatalogClient {
     private final Scheduler scheduler;
     private final Tasks tasks;
     private final Rpc rpc;
-    private final HistoryMarker historyMarker;
+    private final CatalogReplica replica;
     /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
     private final SharedAction sharedSync = new SharedAction(this::synchronizeWithHeartbeat);
 
     private final AtomicReference<@Nullable Heartbeat> unsentHeartbeat = new AtomicReference<>();
-    private volatile Catalog catalog = Catalog.EMPTY;
+
     private volatile boolean isSynchronized;
     private volatile long lastSyncNanoTime;
     private volatile Set<String> timedOutNodes = Set.of();
@@ -64,7 +62,7 @@ public final class CatalogClient {
             Rpc rpc,
             HistoryMarker historyMarker) {
         this.nodeName = nodeName;
-        this.historyMarker = historyMarker;
+        this.replica = new CatalogReplica(historyMarker);
         this.configuredAddresses = coordinatorAddresses;
         this.scheduler = scheduler;
         this.tasks = new Tasks(scheduler);
@@ -74,7 +72,11 @@ public final class CatalogClient {
 
     /** Returns the replica without waiting. */
     public Catalog getCatalog() {
-        return catalog;
+        return replica.getCatalog();
+    }
+
+    CatalogReplica getReplica() {
+        return replica;
     }
 
     /** Returns whether the replica has been current at some time since this node started. */
@@ -84,8 +86,13 @@ public final class CatalogClient {
 
     /** Returns whether a leader has recently answered this node. */
     public boolean hasLeaderContact() {
+        return hasLeaderContact(LEADER_SEARCH_TIMEOUT);
+    }
+
+    /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
+    boolean hasLeaderContact(Duration maxDelay) {
         return isSynchronized
-                && !tasks.hasElapsed(lastSyncNanoTime, getHeartbeatInterval().plus(LEADER_SEARCH_TIMEOUT));
+                && !tasks.hasElapsed(lastSyncNanoTime, getHeartbeatInterval().plus(maxDelay));
     }
 
     /** Returns whether the leader last reported that it has no recent heartbeat from {@code node}. */
@@ -111,23 +118,32 @@ public final class CatalogClient {
 
     /** Returns a catalog with at least {@code revision}, which must be committed. */
     public Catalog awaitRevision(long revision) {
-        // The leader that committed the revision can serve it without a read barrier.
-        sharedSync.runUntil(() -> isSynchronized && catalog.revision() >= revision);
-        if (catalog.revision() < revision && readLatest().revision() < revision) {
+        Predicate<Catalog> hasRevision = candidate -> candidate.revision() >= revision;
+        Catalog catalog = awaitCatalog(hasRevision, () -> {
+            // The leader that committed the revision can serve it without a read barrier.
+            sharedSync.runUntil(() -> findCatalog(hasRevision).isPresent());
+            return findCatalog(hasRevision).orElseGet(this::readLatest);
+        });
+        if (!hasRevision.test(catalog)) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "catalog revision " + revision + " does not exist");
         }
         return catalog;
     }
 
-    /** Applies {@code lookup} to the replica, and if it fails, to the latest catalog. */
+    /** Returns the replica once it meets {@code condition}, for which a peer can suffice, or else the latest catalog. */
+    public Catalog awaitCatalog(Predicate<Catalog> condition) {
+        return awaitCatalog(condition, this::readLatest);
+    }
+
+    /** Applies {@code lookup} to the replica, and if it fails, to a later revision for which it succeeds, or to the latest one. */
     public <T> T lookUp(Function<Catalog, T> lookup) {
         if (!isSynchronized) {
             return lookup.apply(readLatest());
         }
         try {
-            return lookup.apply(catalog);
+            return lookup.apply(getCatalog());
         } catch (ApiException error) {
-            return lookup.apply(readLatest());
+            return lookup.apply(awaitCatalog(candidate -> isSuccessful(lookup, candidate)));
         }
     }
 
@@ -141,7 +157,7 @@ public final class CatalogClient {
 
     /** Returns the pause between two heartbeats of a worker. */
     public Duration getHeartbeatInterval() {
-        return Heartbeat.getInterval(catalog.members().size());
+        return Heartbeat.getInterval(getCatalog().members().size());
     }
 
     public void sendHeartbeat(Heartbeat heartbeat) {
@@ -151,7 +167,7 @@ public final class CatalogClient {
 
     /** Makes the catalog list this node as {@code registration} describes it. */
     public void registerNode(Registration registration) {
-        if (!registration.isRecordedIn(catalog)) {
+        if (!registration.isRecordedIn(getCatalog())) {
             awaitPosition(callLeader(LeaderMethods.REGISTER, registration));
         }
     }
@@ -179,16 +195,12 @@ public final class CatalogClient {
                 preferredAddress = address;
                 return reply;
             } catch (ApiException error) {
-                if (!error.getCode().isRetryable()) {
+                if (!error.getCode().isRetryable() || error.getCode() == ErrorCode.RECOVERY_REQUIRED) {
                     throw error;
                 }
                 List<String> addresses = listCoordinatorAddresses();
                 address = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
                 preferredAddress = address;
-                // The next call starts elsewhere, so that a successor of the stopped leader learns of the loss too.
-                if (error.getCode() == ErrorCode.RECOVERY_REQUIRED) {
-                    throw error;
-                }
                 if (tasks.hasElapsed(startNanoTime, LEADER_SEARCH_TIMEOUT)) {
                     throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is available: " + error.getMessage());
                 }
@@ -211,8 +223,37 @@ public final class CatalogClient {
         return reply;
     }
 
+    private Catalog awaitCatalog(Predicate<Catalog> condition, Supplier<Catalog> leaderRead) {
+        return findCatalog(condition).orElseGet(() -> {
+            CompletableFuture<Catalog> leaderCatalog = tasks.forkTask(leaderRead);
+            while (true) {
+                CompletableFuture<Boolean> nextChange = replica.getNextChange();
+                Optional<Catalog> found = findCatalog(condition);
+                if (found.isPresent() || leaderCatalog.isDone()) {
+                    return found.orElseGet(() -> Tasks.joinUnwrapped(leaderCatalog));
+                }
+                CompletableFuture.anyOf(nextChange, leaderCatalog)
+                        .exceptionally(_ -> true)
+                        .join();
+            }
+        });
+    }
+
+    private Optional<Catalog> findCatalog(Predicate<Catalog> condition) {
+        return isSynchronized ? Optional.of(getCatalog()).filter(condition) : Optional.empty();
+    }
+
+    private static boolean isSuccessful(Function<Catalog, ?> lookup, Catalog catalog) {
+        try {
+            var _ = lookup.apply(catalog);
+            return true;
+        } catch (ApiException error) {
+            return false;
+        }
+    }
+
     private <Q> LeaderRequest<Q> createRequest(Q body) {
-        return new LeaderRequest<>(nodeName, historyMarker.getHistory(), body);
+        return new LeaderRequest<>(nodeName, replica.getAppliedRevision(), body);
     }
 
     /** The revision alone is not enough: after a forced recovery the replica may have reached it in another history. */
@@ -228,42 +269,25 @@ public final class CatalogClient {
     }
 
     private Catalog synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
-        Catalog requested = catalog;
+        Catalog requested = getCatalog();
         Set<String> stragglers = new TreeSet<>(unreportedStragglers);
         unreportedStragglers.removeAll(stragglers);
         LeaderMethods.SyncRequest request = new LeaderMethods.SyncRequest(
                 requested.revision(), requested.historyHash(), linearizable, heartbeat, stragglers);
         LeaderMethods.SyncReply reply = requestUpdate(request);
-        synchronized (this) {
-            applyUpdate(reply, requested);
-            timedOutNodes = reply.timedOutNodes();
-            slowNodes = reply.slowNodes();
-            lastSyncNanoTime = scheduler.getNanoTime();
-            isSynchronized = isSynchronized || linearizable;
-            return catalog;
+        timedOutNodes = reply.timedOutNodes();
+        slowNodes = reply.slowNodes();
+        replica.applyUpdate(reply.epoch(), reply.update(), requested);
+        lastSyncNanoTime = scheduler.getNanoTime();
+        if (linearizable) {
+            isSynchronized = true;
         }
-    }
-
-    /** Replies can overtake each other, so other updates may have been applied since {@code requested}. */
-    private void applyUpdate(LeaderMethods.SyncReply reply, Catalog requested) {
-        AppliedRevision applied = historyMarker.getHistory();
-        if (reply.epoch() == applied.epoch() && reply.update().findEndRevision() <= catalog.revision()) {
-            return;
-        }
-        Catalog updated = reply.update().applyTo(requested);
-        if (!applied.permitsCatalog(reply.epoch(), updated)) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "the catalog of the leader lacks revision "
-                            + applied.position().revision() + " of epoch " + applied.epoch());
-        }
-        historyMarker.setHistory(new AppliedRevision(reply.epoch(), updated.findPosition()));
-        catalog = updated;
+        return getCatalog();
     }
 
     /** Includes the registered addresses, so that a replaced coordinator is found without a configuration change. */
     private List<String> listCoordinatorAddresses() {
-        Stream<String> registered = catalog.members().values().stream()
+        Stream<String> registered = getCatalog().members().values().stream()
                 .map(Member::descriptor)
                 .filter(descriptor -> descriptor.role() == NodeRole.COORDINATOR)
                 .map(NodeDescriptor::address);

@@ -10,6 +10,7 @@ import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogClient;
+import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.migration.ShardConverter;
@@ -113,6 +114,7 @@ public final class ClusterNode {
             reconciler.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
             node.scheduler().startThread(this::sendHeartbeats);
+            new CatalogGossip(node).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             if (coordinator == null) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * there is evidence that the replica is out of date. Thread-safe. See journal/stale-reads.md.
  *
  * <ul>
- *   <li>If the client has seen a later generation of the dataset, the read uses the leader's catalog or fails.
+ *   <li>If the client has seen a later generation of the dataset, the read waits for it or for the leader's catalog.
  *   <li>If this process was paused, reads wait for one update, for at most {@link #UPDATE_TIMEOUT}.
  * </ul>
  */
@@ -48,9 +48,11 @@ public final class CatalogReader {
     public <T> T lookUp(String dataset, @Nullable Long knownGeneration, Function<Catalog, T> lookup) {
         checkForPause();
         update.join();
-        return hasGeneration(dataset, knownGeneration)
+        Catalog catalog =
+                node.catalogClient().awaitCatalog(candidate -> hasGeneration(candidate, dataset, knownGeneration));
+        return hasGeneration(catalog, dataset, knownGeneration)
                 ? node.catalogClient().lookUp(lookup)
-                : lookup.apply(node.catalogClient().readLatest());
+                : lookup.apply(catalog);
     }
 
     /** Returns what {@link #lookUp} would return if that does not block. */
@@ -58,7 +60,7 @@ public final class CatalogReader {
         boolean isUsable = node.catalogClient().isSynchronized()
                 && !wasPaused()
                 && update.isDone()
-                && hasGeneration(dataset, knownGeneration);
+                && hasGeneration(node.getCatalog(), dataset, knownGeneration);
         try {
             return isUsable ? Optional.of(lookup.apply(node.getCatalog())) : Optional.empty();
         } catch (ApiException error) {
@@ -70,7 +72,7 @@ public final class CatalogReader {
         return node.tasks().hasElapsed(lastCheckNanoTime, MIN_PAUSE);
     }
 
-    private boolean hasGeneration(String dataset, @Nullable Long generation) {
-        return generation == null || generation <= node.getCatalog().getGeneration(dataset);
+    private static boolean hasGeneration(Catalog catalog, String dataset, @Nullable Long generation) {
+        return generation == null || generation <= catalog.getGeneration(dataset);
     }
 }

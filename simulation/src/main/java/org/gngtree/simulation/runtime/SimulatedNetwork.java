@@ -1,5 +1,6 @@
 package org.gngtree.simulation.runtime;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.gngtree.cluster.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ public final class SimulatedNetwork {
     private final Map<String, Machine> machines = new HashMap<>();
     private final Map<String, Listener> listeners = new HashMap<>();
     private final List<Partition> partitions = new ArrayList<>();
+    private final List<CallDelay> callDelays = new ArrayList<>();
     private final List<Degradation> degradations = new ArrayList<>();
 
     /** Creates a network whose typical one-way latency is {@code latencyNanos}. */
@@ -40,7 +43,14 @@ public final class SimulatedNetwork {
             public CompletableFuture<byte[]> sendRequest(
                     String address, TrafficClass trafficClass, String method, byte[] request) {
                 Machine server = Objects.requireNonNull(machines.get(address), () -> "unknown address " + address);
-                return new SimulatedCall(loop, SimulatedNetwork.this, process, server, method).startCall(request);
+                SimulatedCall call = new SimulatedCall(loop, SimulatedNetwork.this, process, server, method);
+                for (CallDelay delay : callDelays) {
+                    if (delay.method.equals(method)
+                            && delay.isSender.test(process.getMachine().getName())) {
+                        return process.startTimer(delay.duration).thenCompose(_ -> call.startCall(request));
+                    }
+                }
+                return call.startCall(request);
             }
 
             @Override
@@ -60,6 +70,13 @@ public final class SimulatedNetwork {
     public Runnable addDegradation(Degradation degradation) {
         degradations.add(degradation);
         return () -> degradations.remove(degradation);
+    }
+
+    /** Holds each new call of {@code method} from the selected machines for {@code duration}, until the returned action is run. */
+    public Runnable delayCalls(Predicate<String> isSender, String method, Duration duration) {
+        CallDelay delay = new CallDelay(isSender, method, duration);
+        callDelays.add(delay);
+        return () -> callDelays.remove(delay);
     }
 
     /** Returns whether a packet from {@code source} arrives at {@code target}. */
@@ -106,6 +123,8 @@ public final class SimulatedNetwork {
     Observer getObserver() {
         return observer;
     }
+
+    private record CallDelay(Predicate<String> isSender, String method, Duration duration) {}
 
     record Listener(SimulatedProcess process, Transport.Handler handler) {}
 

@@ -44,8 +44,6 @@ class StaleCoordinatorIT {
             scenario.awaitWrites();
             scenario.awaitWrites();
 
-            // Without a leader, a worker that has missed an activation refuses the queries that name the new version.
-            scenario.awaitMoment(Moment.TRAIN);
             leader.killProcess();
             fault.injectFault(cluster, restored, Moment.COMMIT);
             cluster.getNetwork().resetConnections();

@@ -88,7 +88,7 @@ final class SearchRelay {
         Catalog catalog = Optional.of(node.getCatalog())
                 .filter(current -> retainsVersion(current, build))
                 .or(() -> recentCatalogs.findCatalog(build))
-                .orElseGet(() -> node.catalogClient().readLatest());
+                .orElseGet(() -> node.catalogClient().awaitCatalog(later -> retainsVersion(later, build)));
         if (!retainsVersion(catalog, build)) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,

@@ -1,0 +1,84 @@
+package org.gngtree.cluster.membership;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches committed catalog revisions from random peers while no leader answers. A revision that one of n nodes has reaches
+ * all in O(log n) rounds, and a node receives one request per round on average. See journal/stale-reads.md.
+ *
+ * <p>A node takes part only once a leader has answered it, because no peer can tell it that it has caught up after a restart.
+ */
+public final class CatalogGossip {
+    private static final RpcMethod<FetchRequest, FetchReply> FETCH = RpcMethod.define(
+            "catalog.fetch", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), FetchRequest.class, FetchReply.class);
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
+
+    /** The rounds start when the reply to a heartbeat is this late. */
+    private static final Duration MAX_LEADER_DELAY = Duration.ofSeconds(1);
+
+    private final NodeContext node;
+    private final CatalogClient client;
+    private final CatalogReplica replica;
+
+    /** Peers are drawn without replacement, so the few live ones of a small cluster are not missed. One thread uses the list. */
+    private final List<Member> remainingPeers = new ArrayList<>();
+
+    public CatalogGossip(NodeContext node) {
+        this.node = node;
+        this.client = node.catalogClient();
+        this.replica = client.getReplica();
+    }
+
+    public void start() {
+        node.rpc().registerHandler(FETCH, this::handleFetch);
+        node.tasks().repeatWhile("Starting a gossip round", () -> true, ROUND_INTERVAL, this::startRound);
+    }
+
+    /** A round does not wait for its reply, because the peer may be unresponsive. */
+    private void startRound() {
+        if (!client.isSynchronized() || client.hasLeaderContact(MAX_LEADER_DELAY)) {
+            remainingPeers.clear();
+            return;
+        }
+        if (remainingPeers.isEmpty()) {
+            remainingPeers.addAll(node.getCatalog().members().values());
+            remainingPeers.removeIf(member -> member.descriptor().name().equals(node.getName()));
+        }
+        if (!remainingPeers.isEmpty()) {
+            Member peer = remainingPeers.remove(Math.floorMod(node.scheduler().getRandomLong(), remainingPeers.size()));
+            node.scheduler()
+                    .startThread(() -> Tasks.tryAction("Fetching the catalog of a peer", () -> fetchUpdate(peer)));
+        }
+    }
+
+    private void fetchUpdate(Member peer) {
+        long epoch = replica.getAppliedRevision().epoch();
+        Catalog requested = replica.getCatalog();
+        var request = new FetchRequest(new AppliedRevision(epoch, requested.findPosition()), requested.historyHash());
+        CatalogReplica.EpochUpdate fetched = node.rpc()
+                .callAddress(peer.descriptor().address(), FETCH, request)
+                .update();
+        if (fetched != null) {
+            replica.applyUpdate(fetched.epoch(), fetched.update(), requested);
+        }
+    }
+
+    private FetchReply handleFetch(FetchRequest request) {
+        return new FetchReply(
+                client.isSynchronized()
+                        ? replica.createUpdate(request.applied(), request.historyHash())
+                                .orElse(null)
+                        : null);
+    }
+
+    private record FetchRequest(AppliedRevision applied, long historyHash) {}
+
+    private record FetchReply(CatalogReplica.@Nullable EpochUpdate update) {}
+}
