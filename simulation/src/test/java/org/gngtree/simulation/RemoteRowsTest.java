@@ -196,7 +196,7 @@ class RemoteRowsTest {
     @Test
     void largeQueryMeasuresAtLowPriority() {
         scripted.runScenario(() -> {
-            scripted.importer.uploadFiles(40_000, /* labelled= */ false);
+            scripted.importer.uploadDistinctRows(40_000);
             scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
             QueryRequest large = scripted.queries.createFullRadiusQuery();
             List<QueryRequest> requests =

@@ -56,7 +56,7 @@ final class RowFileScenario {
     /** Runs {@code checks} directly after the commit of the first version. */
     void runChecks(ExecutionPlan.RowFiles rowFiles, Runnable checks) {
         scripted.runScenario(() -> {
-            scripted.importer.uploadFiles(ROW_COUNT, /* labelled= */ false);
+            scripted.importer.uploadDistinctRows(ROW_COUNT);
             buildVersion(rowFiles);
             assertThat(getVersion().shardCount()).isGreaterThan(5);
             checks.run();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.DatasetStatus;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the files of one dataset, one change at a time: by upload, by generation in the cluster, or by removal. */
 public final class Importer {
+    private static final double FINE_GRID_STEP = 0x1p-20;
+
     private static final int UPLOAD_THREAD_COUNT = 4;
     private static final List<String> TEXT_SAMPLES = List.of(
             "", "print", "<b>&amp;</b>", "\"'`", "../a\\b/", "\0\t\r\n\033[2J", "指纹\uD83D\uDD0D", "x".repeat(200));
@@ -58,7 +61,16 @@ public final class Importer {
 
     /** Appends {@code rowCount} rows as one or more files. */
     public void uploadFiles(int rowCount, boolean labelled) {
-        float[] rows = drawRows(rowCount);
+        importRows(drawRows(rowCount), labelled);
+    }
+
+    /** Imports unlabelled rows with almost no duplicates. A search reads no row of a leaf whose rows are all equal. */
+    public void uploadDistinctRows(int rowCount) {
+        importRows(drawRows(rowCount, () -> FINE_GRID_STEP), /* labelled= */ false);
+    }
+
+    private void importRows(float[] rows, boolean labelled) {
+        int rowCount = rows.length / dataset.getDimension();
         List<String> labels = labelled ? drawLabels(rowCount) : null;
         Upload upload = uploadRows(rows, labels);
         dataset.getInput().beginAppend(rows, labels, upload.fileRowCounts);
@@ -152,9 +164,13 @@ public final class Importer {
 
     /** Draws rows around a few centres. A coarse grid produces duplicates, and ties across shards. */
     private float[] drawRows(int rowCount) {
+        return drawRows(rowCount, () -> random.drawElement(List.of(FINE_GRID_STEP, FINE_GRID_STEP, 0x1p-6, 0x1p-2)));
+    }
+
+    private float[] drawRows(int rowCount, DoubleSupplier gridStepSupplier) {
         int dimension = dataset.getDimension();
         double[] centres = random.doubles(random.nextLong(1, 8) * dimension).toArray();
-        double gridStep = random.drawElement(List.of(0x1p-20, 0x1p-20, 0x1p-6, 0x1p-2));
+        double gridStep = gridStepSupplier.getAsDouble();
         float[] rows = new float[rowCount * dimension];
         for (int row = 0; row < rowCount; row++) {
             int centreOffset = random.nextInt(centres.length / dimension) * dimension;
