@@ -37,11 +37,9 @@ final class BoxCalibrator {
 
     /** Returns a box with at most the target's hit count, unless more rows equal its centre on its axes. */
     QueryRequest calibrateBox(RangeTarget target, Function<QueryRequest, Answer> runQuery) {
-        double[] nearest = sample.stream()
-                .mapToDouble(target::measureHalfWidth)
-                .sorted()
-                .limit(FITTED_ROW_COUNT)
-                .toArray();
+        double[] sampled =
+                sample.stream().mapToDouble(target::measureHalfWidth).sorted().toArray();
+        double[] nearest = Arrays.copyOf(sampled, Math.min(FITTED_ROW_COUNT, sampled.length));
         double inverseExponent = estimateInverseExponent(nearest);
         double halfWidth = nearest[nearest.length - 1];
         double hitCount = (double) nearest.length * generator.getRowCount() / sample.size();
@@ -49,6 +47,8 @@ final class BoxCalibrator {
         int limit = TRIAL_LIMIT_FACTOR * target.hitCount();
         for (int trial = 0; trial < MAX_TRIAL_COUNT; trial++) {
             halfWidth *= Math.pow(TRIAL_FACTOR * target.hitCount() / hitCount, inverseExponent);
+            halfWidth =
+                    Math.min(halfWidth, findMaxHalfWidth(sampled, validHalfWidth, TRIAL_FACTOR * target.hitCount()));
             long[] ids = runQuery.apply(target.createBox(halfWidth).withPage(null, limit))
                     .ids();
             double[] halfWidths = Arrays.stream(ids)
@@ -74,6 +74,18 @@ final class BoxCalibrator {
             }
         }
         return target.createBox(validHalfWidth);
+    }
+
+    /**
+     * Returns the first of the ascending {@code sampled} half-widths that is expected to add at least {@code hitCount} hits
+     * to {@code validHalfWidth}. A power law that was fitted across several clusters can give a box around all rows.
+     */
+    private double findMaxHalfWidth(double[] sampled, double validHalfWidth, long hitCount) {
+        return Arrays.stream(sampled)
+                .dropWhile(halfWidth -> halfWidth <= validHalfWidth)
+                .skip(hitCount * sampled.length / generator.getRowCount())
+                .findFirst()
+                .orElse(sampled[sampled.length - 1]);
     }
 
     /** Hill's estimator of 1/d, where the hit count grows with the power d of the ascending {@code halfWidths}. */

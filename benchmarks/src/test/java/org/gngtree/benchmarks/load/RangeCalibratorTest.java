@@ -83,6 +83,20 @@ class RangeCalibratorTest {
         assertThat(trialCount).hasValueLessThan(targets.size() * 3 / 2);
     }
 
+    /** The sample holds only a few rows of a small cluster, so the fitted power law is far off. */
+    @Test
+    void trialsAfterEmptyAnswersStaySmall() {
+        generateRows(Distribution.SKEWED);
+        RowGenerator generator = RowGenerator.create(Distribution.SKEWED, 1, 2_000_000_000, DIMENSION, false);
+        BoxCalibrator calibrator = new BoxCalibrator(generator, 1 << 16);
+        for (RangeTarget target : drawPartialBoxes(generator, 20)) {
+            calibrator.calibrateBox(target, trial -> {
+                assertThat(scanRows(trial.withPage(null, null)).ids()).hasSizeLessThan(ROW_COUNT / 1000);
+                return new Answer(1, new long[0], null, 0);
+            });
+        }
+    }
+
     @Test
     void cacheFileGivesIdenticalQueriesOnlyForTheSameRows(@TempDir Path directory) throws IOException {
         RowGenerator generator = generateRows(Distribution.MANIFOLD);
