@@ -47,6 +47,20 @@ The position survives restarts in the name of an empty file. A synchronous write
 a hung disk would then freeze the node's catalog, and a worker with a failed disk must still report it. The write starts
 when the update is applied, at most twice a second. A rename needs no free space and cannot be torn.
 
+## Commands that overtook the heartbeat
+
+An independent check of `835d8b6` submitted a build to a running worker while restored coordinators started. Ten times of ten
+the reply was 202 with another build's status. Only heartbeats carried the applied position, and the command arrived first. The
+worker then compared revision numbers, found that it had "reached" the command's, and read the id from the lost history.
+
+| Step | What it closes (`LostHistoryTest`; each case failed at `835d8b6`) |
+|---|---|
+| One envelope, `LeaderRequest`, for all eight methods of the leader. `callLeader` accepts no other type, so a new method cannot omit it | Commands and status reads through a node that has the evidence |
+| A leader whose process has never followed another holds all calls until every member has called, or for a heartbeat interval plus 2 s | The same requests through a restored coordinator, whose marker is as old as its log. Five of seven kinds succeeded there |
+| A command's result names its position, not only its revision | After a forced recovery, a worker read the result from the abandoned history until its next heartbeat |
+
+Holding calls after every election was rejected: the previous leader is usually dead, so each failover would take the full 3 s.
+
 ## Maintenance that waited for builds
 
 Repair, draining and scrubbing all yielded while a build was running, so a queue that never emptied starved them

@@ -50,5 +50,22 @@ iterators, whose earlier pages the caller already has.
 ## A majority lost during an activation
 
 `StaleCoordinatorIT` once killed the leader while a rollback was being activated. Two of six workers knew the new version, and the others answered the queries that
-required it with 503 until a leader existed again. That scenario now kills in the middle of a build, because it tests voting. The limit remains, and
-`OutageIT.servesQueriesWithoutCoordinators` passes only if the activation precedes its kill. Fetching committed catalog updates from peers would remove it.
+required it with 503 until a leader existed again. Moving the kill out of that window hid a worse case: at retention 1 the informed
+workers delete the old files after 60 s, and the others then fail ordinary queries too. The kill is back, and `MissedActivationTest`
+hits the window every time.
+
+| Option | Result |
+|---|---|
+| Keep retired files while there is no leader | Rejected: queries with `min_version` still fail, and a worker that only cannot reach the coordinators is not helped. |
+| Read from a surviving coordinator | Rejected: there may be none, and a follower may not know that the entry is committed. |
+| Ask the peer whose search failed | Rejected: it needs a hook in every read path, and a query with `min_version` calls no peer. |
+| Ask all peers | Rejected: a million calls per round at 1,000 nodes. |
+| **Ask one random peer every 200 ms while the leader's reply is over 1 s late** | Chosen. Five small calls per second and node, at any size. The informed nodes about double per round, which extrapolates to 14 rounds, or 3 s, from one node to 1,000. |
+
+A peer's update passes the same check as the leader's, so it must include the receiver's applied position. The peer makes that check
+too, which saves sending a snapshot that would be refused. Each node keeps the last 2 MiB of entries for this.
+
+A read that waits for a revision used to wait for the search for a leader, which takes 8 s. It now continues as soon as the
+replica has the revision from either source. A restarted node takes no part: its peers may all lag, so only a leader can tell it
+that it has caught up. A commit that no reachable node has applied stays invisible until there is a leader, and no file is
+deleted on its account.

@@ -131,6 +131,25 @@ class OutageIT {
         });
     }
 
+    /** The worker misses as many activations as versions are retained, so the others delete every version that it knows. */
+    @Test
+    @FullSuiteOnly
+    void servesQueriesOnAWorkerThatMissedActivations() throws Exception {
+        Scenario.runScenario("missed_activations", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            NodeProcess lagging = cluster.getWorkers().getFirst();
+            lagging.pauseProcess();
+            scenario.awaitWrites();
+            scenario.awaitWrites();
+            List<NodeProcess> majority = cluster.getCoordinators().subList(0, 2);
+            NodeProcess.killProcesses(majority);
+            lagging.resumeProcess();
+            scenario.logEvent("killed " + majority + "; resumed " + lagging);
+            scenario.requireQueries(majority, () -> Thread.sleep(LONG_PAUSE));
+            cluster.startNodes(majority);
+        });
+    }
+
     @Test
     void failsExplicitlyWhileAllReplicasAreUnreachable() throws Exception {
         Scenario.runScenario("replicas_unreachable", scenario -> {
