@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.gngtree</groupId>
     <artifactId>gngtree-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gngtree-cli</artifactId>
 
@@ -96,9 +96,6 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <archive>
-            <manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
-          </archive>
         </configuration>
         <executions>
           <!-- The tests of the release archive run commands with the same classes. -->

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.gngtree</groupId>
     <artifactId>gngtree-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gngtree-cluster</artifactId>
 
@@ -73,4 +73,13 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.gngtree</groupId>
     <artifactId>gngtree-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>gngtree-formats</artifactId>
 

@@ -16,6 +16,7 @@ export async function refreshNodes() {
     ['Node', (node) => node.name, 'text'],
     ['State', (node) => createBadge(node.state, node.tone)],
     ['Zone', (node) => node.zone, 'text'],
+    ['Release', (node) => node.release ?? null],
     ['Files', (node) => (isWorker(node) ? formatCount(node.blob_count) : null), 'number'],
     ['Free disk', (node) => (isWorker(node) && node.alive ? formatBytes(node.usable_disk_bytes) : null), 'number'],
   ], nodes.toSorted((first, second) => first.rank - second.rank), { getKey: (node) => node.name }));

@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of the cluster.
@@ -22,6 +23,7 @@ public record ClusterStatus(
      *
      * @param heartbeatPending whether {@code alive} is false only because the leader is new, and has neither received
      *     a heartbeat of the node nor reached its timeout
+     * @param release the release that the node last stated to the leader, even if it was refused; null if it has stated none
      */
     public record Node(
             String name,
@@ -32,5 +34,6 @@ public record ClusterStatus(
             boolean heartbeatPending,
             boolean draining,
             int blobCount,
-            long usableDiskBytes) {}
+            long usableDiskBytes,
+            @Nullable String release) {}
 }

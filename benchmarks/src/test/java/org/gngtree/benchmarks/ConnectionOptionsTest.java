@@ -41,7 +41,8 @@ class ConnectionOptionsTest {
     }
 
     private static ClusterStatus.Node createNode(int index, NodeRole role, boolean alive) {
-        return new ClusterStatus.Node("node-" + index, role, "zone", formatEndpoint(index), alive, false, false, 0, 0);
+        return new ClusterStatus.Node(
+                "node-" + index, role, "zone", formatEndpoint(index), alive, false, false, 0, 0, null);
     }
 
     private static String formatEndpoint(int index) {

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ErrorMessages;
+import org.gngtree.cluster.config.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -100,11 +101,11 @@ public final class Main {
         return CommandLine.ExitCode.SOFTWARE;
     }
 
-    /** Reads the release number from the jar's manifest. */
+    /** Provides the output of {@code --version}. */
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {PROGRAM_NAME + " " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {PROGRAM_NAME + " " + Release.NUMBER};
         }
     }
 }

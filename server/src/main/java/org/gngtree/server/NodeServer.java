@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -99,6 +100,8 @@ public final class NodeServer {
                 configuration.clusterId(),
                 node.getTransportAddress(),
                 node.getBindHost(),
+                configuration.nodes().stream()
+                        .collect(Collectors.toMap(NodeConfiguration::getTransportAddress, NodeConfiguration::name)),
                 security == null ? null : MutualTls.create(security.credentials())));
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,9 +63,10 @@ final class EmulatedWorkers {
         workerAddress = node.getTransportAddress();
         MutualTls tls =
                 MutualTls.create(new ConfigurationDirectory(configurationDirectory).readCredentials(node.name()));
-        transportOptions =
-                TransportOptions.createDefault(configuration.clusterId(), node.host() + ":0", node.host(), tls);
-        new NettyTransport(TransportOptions.createDefault(configuration.clusterId(), workerAddress, node.host(), tls))
+        transportOptions = TransportOptions.createDefault(
+                configuration.clusterId(), node.host() + ":0", node.host(), Map.of(), tls);
+        new NettyTransport(TransportOptions.createDefault(
+                        configuration.clusterId(), workerAddress, node.host(), Map.of(), tls))
                 .startListening((_, _) -> new CompletableFuture<>());
     }
 

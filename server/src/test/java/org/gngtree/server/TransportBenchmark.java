@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import org.gngtree.cluster.runtime.Transport;
@@ -57,7 +58,7 @@ final class TransportBenchmark {
                         new ConfigurationDirectory(directory).readCredentials(node.name()),
                         SslProvider.valueOf(arguments[2].toUpperCase(Locale.ROOT)));
         try (var transport = new NettyTransport(TransportOptions.createDefault(
-                configuration.clusterId(), node.getTransportAddress(), node.host(), tls))) {
+                configuration.clusterId(), node.getTransportAddress(), node.host(), Map.of(), tls))) {
             if (receiver) {
                 receiveUntilStopped(transport);
             } else {

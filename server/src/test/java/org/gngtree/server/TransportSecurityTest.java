@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -138,8 +139,8 @@ class TransportSecurityTest {
         try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeAddress.LOOPBACK_HOST))) {
             address = NodeAddress.LOOPBACK_HOST + ":" + socket.getLocalPort();
         }
-        var transport = new NettyTransport(
-                new TransportOptions(CLUSTER_ID, address, NodeAddress.LOOPBACK_HOST, tls, Duration.ofSeconds(30), 1));
+        var transport = new NettyTransport(new TransportOptions(
+                CLUSTER_ID, address, NodeAddress.LOOPBACK_HOST, Map.of(), tls, Duration.ofSeconds(30), 1));
         transports.add(transport);
         transport.startListening((_, request) -> {
             requestCount.incrementAndGet();

@@ -57,6 +57,17 @@ class StatusPanelsIT extends DashboardFixture {
     }
 
     @Test
+    void showsTheReleaseOfEachNode() throws InterruptedException {
+        api.setNodes(
+                0,
+                formatWorker("worker-0", "alive: true, release: '0.3.1'"),
+                formatWorker("worker-1", "release: '0.2.0 or older'"));
+        openDashboard();
+        browser.awaitText("#nodes", "worker-0upzone-00.3.1");
+        browser.awaitText("#nodes", "worker-1downzone-00.2.0 or older");
+    }
+
+    @Test
     void warnsOfFilesInTooFewZones() throws InterruptedException {
         api.setReply("getClusterStatus", "{zone_violation_count: 85, nodes: []}");
         openDashboard();

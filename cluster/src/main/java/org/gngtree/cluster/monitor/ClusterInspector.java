@@ -50,7 +50,7 @@ public final class ClusterInspector {
             unavailableCount += health.isReadable(blob) ? 0 : 1;
         }
         List<ClusterStatus.Node> nodes = catalog.members().values().stream()
-                .map(member -> describeMember(leadership, member, blobCounts, pendingNodes))
+                .map(member -> describeMember(node, leadership, member, blobCounts, pendingNodes))
                 .toList();
         return new ClusterStatus(
                 node.getName(),
@@ -81,7 +81,11 @@ public final class ClusterInspector {
     }
 
     private static ClusterStatus.Node describeMember(
-            Leadership leadership, Member member, Map<String, Integer> blobCounts, Set<String> pendingNodes) {
+            NodeContext node,
+            Leadership leadership,
+            Member member,
+            Map<String, Integer> blobCounts,
+            Set<String> pendingNodes) {
         NodeDescriptor descriptor = member.descriptor();
         boolean isPending = pendingNodes.contains(descriptor.name());
         Optional<Heartbeat> heartbeat = isPending ? Optional.empty() : leadership.findHeartbeat(descriptor.name());
@@ -94,6 +98,7 @@ public final class ClusterInspector {
                 isPending,
                 member.draining(),
                 blobCounts.getOrDefault(descriptor.name(), 0),
-                heartbeat.map(Heartbeat::usableDiskBytes).orElse(0L));
+                heartbeat.map(Heartbeat::usableDiskBytes).orElse(0L),
+                node.rpc().findRelease(descriptor.address()).orElse(null));
     }
 }

@@ -34,6 +34,7 @@ import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.ScheduleCommands;
+import org.gngtree.cluster.config.Release;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.LeaderMethods;
@@ -295,7 +296,8 @@ final class NodeApi implements ClusterApi {
                 catalogClient.isSynchronized() && node.getCatalog().members().containsKey(node.getName()),
                 coordinator != null && coordinator.isLeader(),
                 coordinator != null && coordinator.isVoting(),
-                Kernels.getName());
+                Kernels.getName(),
+                Release.NUMBER);
     }
 
     @Override

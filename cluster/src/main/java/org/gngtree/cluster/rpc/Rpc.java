@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +67,11 @@ public final class Rpc {
                     }
                     return true;
                 });
+    }
+
+    /** See {@link Transport#findRelease}. */
+    public Optional<String> findRelease(String address) {
+        return transport.findRelease(address);
     }
 
     public TrafficMeter getTrafficMeter() {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.runtime;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Request-response messaging between nodes. Neither side modifies an array after passing it. */
@@ -19,6 +20,11 @@ public interface Transport {
     /** Returns the payload bytes that wait to be sent on {@code trafficClass}. */
     default long getQueuedBytes(TrafficClass trafficClass) {
         return 0;
+    }
+
+    /** Returns the release that the node at {@code address} last stated, even if it was refused for it. */
+    default Optional<String> findRelease(String address) {
+        return Optional.empty();
     }
 
     /** Starts to accept requests. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int TIMEOUT_TICK_COUNT = 10;
     private static final int HEARTBEAT_TICK_COUNT = 2;
+
+    /** How long a refused connection stays in its pool, where it fails calls without contacting the peer. */
+    private static final Duration REFUSAL_BACKOFF = Duration.ofSeconds(5);
 
     private final Owner owner;
     private final NetworkThread thread;
@@ -105,13 +109,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Closes the connection and fails its calls. */
     void failConnection(String reason, @Nullable Throwable cause) {
-        if (closeCause != null) {
-            return;
+        if (closeCause == null) {
+            owner.removeConnection(peerAddress, this);
+            closeConnection(reason, cause);
         }
+    }
+
+    private void closeConnection(String reason, @Nullable Throwable cause) {
         IOException failure = new IOException("connection to %s failed: %s".formatted(peerAddress, reason), cause);
         closeCause = failure;
         LOGGER.debug("closing a connection", failure);
-        owner.removeConnection(peerAddress, this);
         writer.discardAll();
         if (channel != null && channel.isOpen()) {
             // Bypasses the TLS handler, which would wait for an unresponsive peer to accept its close_notify.
@@ -130,7 +137,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         switch (frame.type()) {
             case HELLO -> receiveHello(frame);
-            case REFUSAL -> failConnection(frame.getText(), null);
+            case REFUSAL -> receiveRefusal(frame.getText());
             case REQUEST -> receiveRequest(frame);
             case REPLY, FAILURE -> finishCall(frame);
             case HEARTBEAT -> {}
@@ -195,18 +202,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** After a refusal the peer closes the connection, because a close from this side could discard the reason. */
     private void receiveHello(Frame hello) {
-        if (!hello.name().equals(owner.getProtocolId())) {
-            String reason = "the connecting node uses '%s', but the listening node uses '%s'"
-                    .formatted(hello.name(), owner.getProtocolId());
-            LOGGER.warn("refusing a connection from {}: {}", peerAddress, reason);
-            sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, "", reason));
+        PeerAdmission admission = owner.getAdmission();
+        boolean hasAddress = hello.payload().length > 0;
+        Optional<String> refusal = admission.checkPeer(hello.name(), hasAddress ? hello.getText() : peerAddress);
+        if (refusal.isPresent()) {
+            admission.logRefusal("refusing a connection: " + refusal.get());
+            sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, "", refusal.get()));
             return;
         }
-        awaitingHello = false;
-        if (hello.payload().length > 0) {
+        if (awaitingHello) {
+            awaitingHello = false;
+            sendFrame(Frame.createText(Frame.Type.HELLO, 0, admission.getIdentity(), ""));
+        }
+        if (hasAddress) {
             peerAddress = hello.getText();
             owner.addConnection(peerAddress, this);
         }
+    }
+
+    private void receiveRefusal(String reason) {
+        owner.getAdmission().logRefusal("%s refused the connection: %s".formatted(peerAddress, reason));
+        closeConnection(reason, null);
+        thread.eventLoop()
+                .schedule(
+                        () -> owner.removeConnection(peerAddress, this),
+                        REFUSAL_BACKOFF.toNanos(),
+                        TimeUnit.NANOSECONDS);
     }
 
     private void receiveRequest(Frame request) {
@@ -254,8 +275,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** The side of the transport that a connection calls, on its event loop. */
     interface Owner {
-        /** Returns the protocol version and the cluster id, which must be equal on both sides. */
-        String getProtocolId();
+        PeerAdmission getAdmission();
 
         /** Offers an accepted connection for requests to {@code address}. */
         void addConnection(String address, Connection connection);

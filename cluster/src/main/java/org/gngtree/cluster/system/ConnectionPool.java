@@ -22,10 +22,9 @@ import org.gngtree.cluster.runtime.Transport;
  * first. If both open one at the same time, both connections remain usable.
  */
 final class ConnectionPool implements Connection.Owner, AutoCloseable {
-    private static final int PROTOCOL_VERSION = 1;
-
     private final Transport.TrafficClass trafficClass;
     private final TransportOptions options;
+    private final PeerAdmission admission;
     private final RequestDispatcher dispatcher;
     private final Executor resolver;
     private final List<NetworkThread> threads;
@@ -35,10 +34,12 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
     ConnectionPool(
             Transport.TrafficClass trafficClass,
             TransportOptions options,
+            PeerAdmission admission,
             RequestDispatcher dispatcher,
             Executor resolver) {
         this.trafficClass = trafficClass;
         this.options = options;
+        this.admission = admission;
         this.dispatcher = dispatcher;
         this.resolver = resolver;
         int threadCount = Math.clamp(
@@ -68,8 +69,8 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
     /** Takes ownership of an accepted socket whose traffic class code has been read. */
     void adoptSocket(SocketChannel socket) throws IOException {
         NetworkThread thread = selectThread();
-        var connection =
-                new Connection(this, thread, String.valueOf(socket.getRemoteAddress()), options.livenessTimeout());
+        var connection = new Connection(
+                this, thread, socket.socket().getInetAddress().getHostAddress(), options.livenessTimeout());
         Channel channel = new NioSocketChannel(socket);
         boolean running = connection.runOnEventLoop(() -> {
             registerChannel(thread, channel);
@@ -82,8 +83,8 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
     }
 
     @Override
-    public String getProtocolId() {
-        return "protocol %d, cluster %s".formatted(PROTOCOL_VERSION, options.clusterId());
+    public PeerAdmission getAdmission() {
+        return admission;
     }
 
     /** The newer connection wins, because the peer may have restarted without closing the older one. */
@@ -112,8 +113,8 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         var connection = new Connection(this, thread, address, options.livenessTimeout());
         InetSocketAddress unresolved = NettyTransport.parseAddress(address);
         String returnAddress = dispatcher.hasHandler() ? options.address() : "";
-        connection.runOnEventLoop(
-                () -> connection.sendFrame(Frame.createText(Frame.Type.HELLO, 0, getProtocolId(), returnAddress)));
+        connection.runOnEventLoop(() ->
+                connection.sendFrame(Frame.createText(Frame.Type.HELLO, 0, admission.getIdentity(), returnAddress)));
         resolver.execute(() -> {
             var resolved = new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
             connection.runOnEventLoop(() -> connectChannel(thread, connection, resolved));

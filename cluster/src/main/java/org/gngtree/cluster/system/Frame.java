@@ -23,11 +23,12 @@ record Frame(Type type, long callId, String name, byte[] payload) {
         return new String(payload, StandardCharsets.UTF_8);
     }
 
-    /** The header, {@link #HELLO} and {@link #REFUSAL} must stay the same in all protocol versions. */
+    /** The header, {@link #HELLO} and {@link #REFUSAL} must stay the same in all releases. */
     enum Type {
         /**
-         * The first frame from the side that connects. The name identifies the protocol version and the cluster. The
-         * payload is the address on whose behalf the sender accepts requests, or empty.
+         * The first frame of each side; the listening side sends it once it has admitted the other. The name states the
+         * release, cluster and node for {@link PeerAdmission}. The payload is the address on whose behalf the connecting side
+         * accepts requests, or empty.
          */
         HELLO(0),
         /** Rejects a {@link #HELLO}. The payload is the reason. */

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,11 +26,13 @@ public final class NettyTransport implements Transport, Closeable {
     private final String ownAddress;
     private final RequestDispatcher dispatcher = new RequestDispatcher();
     private final Map<TrafficClass, ConnectionPool> pools = new EnumMap<>(TrafficClass.class);
+    private final PeerAdmission admission;
     private final ConnectionAcceptor acceptor;
 
     /** Binds the port. Connections wait in its backlog until {@link #startListening} is called. */
     public NettyTransport(TransportOptions options) throws IOException {
         ownAddress = options.address();
+        admission = new PeerAdmission(options);
         acceptor = new ConnectionAcceptor(
                 new InetSocketAddress(
                         options.bindHost(), parseAddress(ownAddress).getPort()),
@@ -44,7 +47,7 @@ public final class NettyTransport implements Transport, Closeable {
                 Thread.ofPlatform().daemon().name("resolver-", 0).factory());
         resolver.allowCoreThreadTimeOut(true);
         for (TrafficClass trafficClass : TrafficClass.values()) {
-            pools.put(trafficClass, new ConnectionPool(trafficClass, options, dispatcher, resolver));
+            pools.put(trafficClass, new ConnectionPool(trafficClass, options, admission, dispatcher, resolver));
         }
     }
 
@@ -65,6 +68,11 @@ public final class NettyTransport implements Transport, Closeable {
     @Override
     public long getQueuedBytes(TrafficClass trafficClass) {
         return Objects.requireNonNull(pools.get(trafficClass)).getQueuedBytes();
+    }
+
+    @Override
+    public Optional<String> findRelease(String address) {
+        return admission.findRelease(address);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.system;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId connections from nodes with another id are refused
  * @param address the host:port at which other nodes reach this node; the transport listens on its port
+ * @param nodeNamesByAddress the configured nodes, for the messages that refuse one
  * @param tls null for unencrypted connections
  * @param livenessTimeout how long a peer may be unresponsive while this node waits for it
  * @param receiveBudgetBytes the heap per traffic class for large frames that are partially received
@@ -18,14 +20,19 @@ public record TransportOptions(
         UUID clusterId,
         String address,
         String bindHost,
+        Map<String, String> nodeNamesByAddress,
         @Nullable MutualTls tls,
         Duration livenessTimeout,
         long receiveBudgetBytes) {
 
     /** Returns the production settings. */
     public static TransportOptions createDefault(
-            UUID clusterId, String address, String bindHost, @Nullable MutualTls tls) {
-        return new TransportOptions(clusterId, address, bindHost, tls, Duration.ofSeconds(5), (long)
+            UUID clusterId,
+            String address,
+            String bindHost,
+            Map<String, String> nodeNamesByAddress,
+            @Nullable MutualTls tls) {
+        return new TransportOptions(clusterId, address, bindHost, nodeNamesByAddress, tls, Duration.ofSeconds(5), (long)
                 (Runtime.getRuntime().maxMemory() * MemoryPool.RECEIVE_FRACTION));
     }
 }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.gngtree.cluster.config.Release;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
@@ -134,6 +136,9 @@ class NettyTransportTest {
         resources.add(socket);
         DataOutputStream output = writeHello(socket, announcedAddress);
         writeHeader(output, Frame.Type.REQUEST, "", 0);
+        byte[] helloHeader = socket.getInputStream().readNBytes(Frame.HEADER_BYTES);
+        assertThat(helloHeader[0]).isEqualTo((byte) Frame.Type.HELLO.code);
+        socket.getInputStream().skipNBytes(helloHeader[1]);
         assertThat(socket.getInputStream().readNBytes(Frame.HEADER_BYTES)[0]).isEqualTo((byte) Frame.Type.REPLY.code);
 
         server.transport().sendRequest(announcedAddress, TrafficClass.BULK, "reverse", MESSAGE);
@@ -240,8 +245,8 @@ class NettyTransportTest {
         List<String> methods = new CopyOnWriteArrayList<>();
         Node client = startNode(LONG_TIMEOUT, ECHO);
         String address = findFreeAddress();
-        var server =
-                new NettyTransport(new TransportOptions(CLUSTER_ID, address, HOST, null, LONG_TIMEOUT, BUDGET_BYTES));
+        var server = new NettyTransport(
+                new TransportOptions(CLUSTER_ID, address, HOST, Map.of(), null, LONG_TIMEOUT, BUDGET_BYTES));
         resources.add(server);
         // The server does not read yet, so the first request fills the socket buffers.
         client.transport().sendRequest(address, TrafficClass.BULK, "first", new byte[Transport.MAX_MESSAGE_BYTES]);
@@ -257,6 +262,37 @@ class NettyTransportTest {
 
         lastReply.join();
         assertThat(methods).containsExactly("first", "last");
+    }
+
+    @Test
+    void bothSidesLearnTheReleaseOfTheOther() throws IOException {
+        Node client = startNode(LONG_TIMEOUT, ECHO);
+        Node server = startNode(LONG_TIMEOUT, ECHO);
+        assertThat(client.transport.findRelease(server.address)).isEmpty();
+
+        client.call(server, TrafficClass.INTERACTIVE, MESSAGE).join();
+
+        assertThat(client.transport.findRelease(server.address)).contains(Release.NUMBER);
+        assertThat(server.transport.findRelease(client.address)).contains(Release.NUMBER);
+    }
+
+    @Test
+    void waitsBeforeItReconnectsAfterARefusal() throws Exception {
+        Node client = startNode(LONG_TIMEOUT, ECHO);
+        Node foreignServer = startNode(new UUID(3, 4), findFreeAddress(), LONG_TIMEOUT, ECHO);
+        long startNanoTime = System.nanoTime();
+        assertFails(client.call(foreignServer, TrafficClass.INTERACTIVE, MESSAGE), "belongs to cluster");
+        foreignServer.transport.close();
+        Node server = startNode(CLUSTER_ID, foreignServer.address, LONG_TIMEOUT, ECHO);
+
+        while (client.call(server, TrafficClass.INTERACTIVE, MESSAGE)
+                .handle((_, error) -> error != null)
+                .join()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanoTime)).isLessThan(Duration.ofMinutes(1));
+            Thread.sleep(50);
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanoTime)).isGreaterThan(Duration.ofSeconds(5));
     }
 
     @Test
@@ -315,7 +351,11 @@ class NettyTransportTest {
         socket.setTcpNoDelay(true);
         var output = new DataOutputStream(socket.getOutputStream());
         output.write(ConnectionPool.getTrafficClassCode(TrafficClass.BULK));
-        writeHeader(output, Frame.Type.HELLO, "protocol 1, cluster " + CLUSTER_ID, returnAddress.length());
+        writeHeader(
+                output,
+                Frame.Type.HELLO,
+                "release %s, cluster %s".formatted(Release.NUMBER, CLUSTER_ID),
+                returnAddress.length());
         output.writeBytes(returnAddress);
         return output;
     }
@@ -352,8 +392,8 @@ class NettyTransportTest {
 
     private Node startNode(UUID clusterId, String address, Duration livenessTimeout, Transport.Handler handler)
             throws IOException {
-        var transport =
-                new NettyTransport(new TransportOptions(clusterId, address, HOST, null, livenessTimeout, BUDGET_BYTES));
+        var transport = new NettyTransport(
+                new TransportOptions(clusterId, address, HOST, Map.of(), null, livenessTimeout, BUDGET_BYTES));
         resources.add(transport);
         transport.startListening(handler);
         return new Node(address, transport);

@@ -97,8 +97,9 @@ class MonitoringTest {
     @Test
     void exportsTheStateOfTheClusterOnTheLeader() {
         setNodeStatus(true, true);
-        var worker = new ClusterStatus.Node("worker-0", NodeRole.WORKER, "a", "", false, false, false, 4, 5000);
-        var pendingWorker = new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0);
+        var worker = new ClusterStatus.Node("worker-0", NodeRole.WORKER, "a", "", false, false, false, 4, 5000, null);
+        var pendingWorker =
+                new ClusterStatus.Node("worker-1", NodeRole.WORKER, "a", "", false, true, false, 4, 0, null);
         fixture.results.put(
                 "getClusterStatus", new ClusterStatus("coordinator-0", 3, List.of(worker, pendingWorker), 2, 1, 7));
         fixture.results.put(
@@ -202,7 +203,8 @@ class MonitoringTest {
 
     private void setNodeStatus(boolean ready, boolean leader) {
         fixture.results.put(
-                "getNodeStatus", new NodeStatus("coordinator-0", NodeRole.COORDINATOR, ready, leader, true, "scalar"));
+                "getNodeStatus",
+                new NodeStatus("coordinator-0", NodeRole.COORDINATOR, ready, leader, true, "scalar", "1.2.3"));
     }
 
     private void failCall(String methodName) {

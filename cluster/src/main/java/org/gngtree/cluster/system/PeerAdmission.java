@@ -1,0 +1,79 @@
+package org.gngtree.cluster.system;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gngtree.cluster.config.Release;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits the peers of this cluster that run a compatible {@link Release}, and records their releases. Thread-safe. */
+final class PeerAdmission {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerAdmission.class);
+
+    /** A later release may only append fields. Releases before 0.3.0 all send "protocol 1", and no name. */
+    private static final Pattern IDENTITY = Pattern.compile(
+            "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?");
+
+    private static final String UNNUMBERED_RELEASE = "0.2.0 or older";
+    private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
+    private static final int MAX_WARNINGS_PER_INTERVAL = 2000;
+
+    private final TransportOptions options;
+    private final Map<String, String> releasesByAddress = new ConcurrentHashMap<>();
+    private final Set<String> loggedWarnings = new HashSet<>();
+    private long intervalStartNanoTime = System.nanoTime();
+
+    PeerAdmission(TransportOptions options) {
+        this.options = options;
+        releasesByAddress.put(options.address(), Release.NUMBER);
+    }
+
+    /** Returns the name of this node's {@link Frame.Type#HELLO} frames. */
+    String getIdentity() {
+        String name = options.nodeNamesByAddress().get(options.address());
+        return "release %s, cluster %s%s"
+                .formatted(Release.NUMBER, options.clusterId(), name == null ? "" : ", node " + name);
+    }
+
+    /** Records the release of the peer at {@code address}, and returns the reason to refuse that peer, if there is one. */
+    Optional<String> checkPeer(String identity, String address) {
+        Matcher fields = IDENTITY.matcher(identity);
+        String ownName = options.nodeNamesByAddress().getOrDefault(options.address(), options.address());
+        if (!fields.lookingAt()
+                || !fields.group("cluster").equals(options.clusterId().toString())) {
+            return Optional.of("the node at %s identifies as '%s', but %s belongs to cluster %s"
+                    .formatted(address, identity, ownName, options.clusterId()));
+        }
+        String release = Objects.requireNonNullElse(fields.group("release"), UNNUMBERED_RELEASE);
+        releasesByAddress.put(address, release);
+        if (Release.isCompatibleWith(release)) {
+            return Optional.empty();
+        }
+        String name = Objects.requireNonNullElse(
+                fields.group("node"), options.nodeNamesByAddress().getOrDefault(address, "the node"));
+        return Optional.of("%s at %s runs release %s, but %s runs %s; install the same release on all nodes"
+                .formatted(name, address, release, ownName, Release.NUMBER));
+    }
+
+    Optional<String> findRelease(String address) {
+        return Optional.ofNullable(releasesByAddress.get(address));
+    }
+
+    /** Logs each distinct {@code warning} once per {@link #LOG_INTERVAL}, because a refused node retries indefinitely. */
+    synchronized void logRefusal(String warning) {
+        if (System.nanoTime() - intervalStartNanoTime > LOG_INTERVAL.toNanos()) {
+            intervalStartNanoTime = System.nanoTime();
+            loggedWarnings.clear();
+        }
+        if (loggedWarnings.size() < MAX_WARNINGS_PER_INTERVAL && loggedWarnings.add(warning)) {
+            LOGGER.warn(warning);
+        }
+    }
+}

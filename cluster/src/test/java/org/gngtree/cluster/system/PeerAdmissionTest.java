@@ -1,0 +1,35 @@
+package org.gngtree.cluster.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.UUID;
+import org.gngtree.cluster.config.Release;
+import org.junit.jupiter.api.Test;
+
+class PeerAdmissionTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    private final PeerAdmission admission = new PeerAdmission(
+            TransportOptions.createDefault(CLUSTER_ID, "c0:7401", "c0", Map.of("c0:7401", "coordinator-0"), null));
+
+    @Test
+    void admitsAnotherPatchRelease() {
+        String release = Release.NUMBER + "7";
+
+        assertThat(admission.checkPeer("release %s, cluster %s".formatted(release, CLUSTER_ID), "w9:7401"))
+                .isEmpty();
+        assertThat(admission.findRelease("w9:7401")).contains(release);
+    }
+
+    @Test
+    void refusesALaterMinorReleaseByTheNameThatItStates() {
+        String release = Release.NUMBER.replaceFirst("\\.\\d+$", "1.0");
+        String identity = "release %s, cluster %s, node worker-9, later field".formatted(release, CLUSTER_ID);
+
+        assertThat(admission.checkPeer(identity, "w9:7401").orElseThrow())
+                .startsWith("worker-9 at w9:7401 runs release %s, but coordinator-0 runs %s"
+                        .formatted(release, Release.NUMBER));
+        assertThat(admission.findRelease("w9:7401")).contains(release);
+    }
+}
