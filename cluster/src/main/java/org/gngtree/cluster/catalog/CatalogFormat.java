@@ -37,7 +37,9 @@ final class CatalogFormat {
     }
 
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        if (bytes[0] < VERSION_INPUT_FILES || bytes[0] > VERSION_CHANGED_FILES) {
+        if (bytes[0] != VERSION_INPUT_FILES
+                && bytes[0] != VERSION_CONTENT_CHECKSUMS
+                && bytes[0] != VERSION_CHANGED_FILES) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
                     + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_CHANGED_FILES
                     + "; run the release that wrote it");
