@@ -31,6 +31,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
 | | [lost-history](lost-history.md) | Content-named builds, and stopping when the catalog has lost commands |
 | | [migration](migration.md) | Converting the shard files of 0.1.0, row files, and verifying codes |
+| | [release-numbers](release-numbers.md) | One release number, and refusing nodes of another |
 | | [transport](transport.md) | Framing and TLS |
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |

@@ -89,6 +89,6 @@ final class ClusterCommands {
     }
 
     private void printStatus(LoopbackStatus status) {
-        console.printResult(status, "name", "role", "zone", "state", "leader", "pid", "data_directory");
+        console.printResult(status, "name", "role", "zone", "state", "leader", "pid", "release", "data_directory");
     }
 }

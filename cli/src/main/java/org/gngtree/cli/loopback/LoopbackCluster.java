@@ -171,7 +171,8 @@ public final class LoopbackCluster implements AutoCloseable {
                 pid,
                 configuration.getEndpoint(node),
                 process.getDataDirectory().toString(),
-                process.getLogFile().toString());
+                process.getLogFile().toString(),
+                reply == null ? null : reply.release());
     }
 
     private @Nullable NodeStatus requestNodeStatus(int nodeIndex) {
