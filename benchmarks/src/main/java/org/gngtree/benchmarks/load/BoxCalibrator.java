@@ -80,10 +80,10 @@ final class BoxCalibrator {
      * Returns the first of the ascending {@code sampled} half-widths that is expected to add at least {@code hitCount} hits
      * to {@code validHalfWidth}. A power law that was fitted across several clusters can give a box around all rows.
      */
-    private double findMaxHalfWidth(double[] sampled, double validHalfWidth, long hitCount) {
+    private double findMaxHalfWidth(double[] sampled, double validHalfWidth, int hitCount) {
         return Arrays.stream(sampled)
                 .dropWhile(halfWidth -> halfWidth <= validHalfWidth)
-                .skip(hitCount * sampled.length / generator.getRowCount())
+                .skip((long) hitCount * sampled.length / generator.getRowCount())
                 .findFirst()
                 .orElse(sampled[sampled.length - 1]);
     }
