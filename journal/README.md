@@ -46,4 +46,5 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
+| | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |
 | | [library-review](library-review.md) | The code against its libraries and file formats |
