@@ -17,10 +17,10 @@ import org.gngtree.cluster.rpc.Codec;
 final class CatalogFormat {
     private static final int VERSION_INPUT_FILES = 2;
 
-    /**
-     * Version 3 added content checksums, and this one the check of a changed file. Both add commands and optional fields
-     * only, so an earlier value decodes with those fields null.
-     */
+    /** Adds commands and optional fields only, so a value of version 2 decodes with those fields null. */
+    private static final int VERSION_CONTENT_CHECKSUMS = 3;
+
+    /** Adds commands and optional fields in the same way, such as the check of a changed file at an import's commit. */
     private static final int VERSION_CHANGED_FILES = 4;
 
     private CatalogFormat() {}
