@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.FileHeader;
@@ -41,7 +42,11 @@ public final class IndexWriter {
         writer.extendSalt(contentKey);
         CodeBasis basis = CodeBasis.trainBasis(sampleRows(subtrees));
         writer.writeFrame(basis.toBytes());
-        RowBlock segmentRows = new RowBlock(subtrees.getFirst().rows().getDimension(), 0);
+        int maxRowCount = subtrees.stream()
+                .mapToInt(subtree -> subtree.root().rowCount())
+                .max()
+                .orElseThrow();
+        RowBlock segmentRows = new RowBlock(basis.getDimension(), Math.min(maxRowCount, CodeSegment.MAX_ROW_COUNT));
         List<SubtreeSummary> summaries = new ArrayList<>();
         long rowChecksum = 0;
         for (Subtree subtree : subtrees) {
@@ -59,7 +64,7 @@ public final class IndexWriter {
         int rowCount =
                 subtrees.stream().mapToInt(subtree -> subtree.root().rowCount()).sum();
         int stride = Math.ceilDiv(rowCount, BASIS_SAMPLE_ROW_COUNT);
-        RowBlock sample = new RowBlock(subtrees.getFirst().rows().getDimension(), 0);
+        RowBlock sample = new RowBlock(subtrees.getFirst().rows().getDimension(), rowCount / stride + subtrees.size());
         for (Subtree subtree : subtrees) {
             sample.addRows(subtree.sampleRows(
                     subtree.root(), Math.ceilDiv(subtree.root().rowCount(), stride)));

@@ -12,17 +12,32 @@ import org.gngtree.core.io.RowPacker;
  * previous one. A segment without rows has no bytes, and segments can be concatenated.
  */
 public final class RowSegments {
+    /** Bounds the rows that an encoder or a collector holds unpacked. */
+    private static final int MAX_BLOCK_BYTES = 1 << 20;
+
     private RowSegments() {}
 
-    /** Collects rows and encodes them as one segment. Not thread-safe. */
+    /** Collects rows and encodes them as one segment, which is a concatenation if they are many. Not thread-safe. */
     public static final class Encoder {
         private final RowPacker packer = new RowPacker();
         private final RowBlock rows;
+        private final int maxBlockRowCount;
         private int[] treeNodeIds = new int[0];
         private ByteBuffer buffer = Buffers.allocate(0);
 
         public Encoder(int dimension) {
             rows = new RowBlock(dimension, 0);
+            maxBlockRowCount = MAX_BLOCK_BYTES / (Long.BYTES + dimension * Float.BYTES);
+        }
+
+        /** Allocates the buffer for {@code rowCount} more rows at once, instead of growing it. */
+        public void reserveRows(int rowCount) {
+            int size = rowCount / maxBlockRowCount * getMaxBlockSize(maxBlockRowCount)
+                    + getMaxBlockSize(rowCount % maxBlockRowCount);
+            if (buffer.remaining() < size) {
+                int capacity = buffer.position() + size;
+                buffer = Buffers.allocate(capacity + capacity / 8).put(buffer.flip());
+            }
         }
 
         public void addRow(RowBlock source, int row, int treeNodeId) {
@@ -31,24 +46,35 @@ public final class RowSegments {
             }
             treeNodeIds[rows.getRowCount()] = treeNodeId;
             rows.addRow(source, row);
+            if (rows.getRowCount() == maxBlockRowCount) {
+                packBlock();
+            }
         }
 
         /** Returns the segment in a heap buffer that the next call overwrites, and starts a new one. */
         public ByteBuffer finishSegment() {
-            int rowCount = rows.getRowCount();
+            packBlock();
+            ByteBuffer segment = buffer.slice(0, buffer.position()).order(buffer.order());
             buffer.clear();
+            return segment;
+        }
+
+        private int getMaxBlockSize(int rowCount) {
+            return rowCount == 0
+                    ? 0
+                    : RowPacker.getMaxSize(rowCount, rows.getDimension()) + rowCount * Buffers.MAX_VARINT_SIZE;
+        }
+
+        private void packBlock() {
+            int rowCount = rows.getRowCount();
             if (rowCount > 0) {
-                int maxSize = RowPacker.getMaxSize(rowCount, rows.getDimension()) + rowCount * Buffers.MAX_VARINT_SIZE;
-                if (buffer.capacity() < maxSize) {
-                    buffer = Buffers.allocate(maxSize + maxSize / 8);
-                }
+                reserveRows(rowCount);
                 packer.packRows(rows, buffer);
                 for (int row = 0; row < rowCount; row++) {
                     Buffers.putVarint(buffer, treeNodeIds[row] ^ (row == 0 ? 0 : treeNodeIds[row - 1]));
                 }
                 rows.clear();
             }
-            return buffer.flip();
         }
     }
 

@@ -11,10 +11,12 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.shuffle.RowSegments;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,19 @@ final class RowExchange {
                 PullKind.SHARD.defineMethod(VERB),
                 (workspace, request) -> getStore(workspace)
                         .readShard(request.job(), request.levelCount(), request.partitions(), request.keys()[0]));
+    }
+
+    /** Returns the reply whose {@code segments} cover {@code partitionCount} partitions. */
+    static ByteBuffer joinSegments(int partitionCount, List<ByteBuffer> segments) {
+        long size = Integer.BYTES
+                + segments.stream().mapToLong(ByteBuffer::remaining).sum();
+        if (size >= Transport.MAX_MESSAGE_BYTES) {
+            // The caller retries a refused set of partitions in halves.
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the " + size + " pulled bytes exceed one message");
+        }
+        ByteBuffer reply = Codec.allocateBulk((int) size).putInt(partitionCount);
+        segments.forEach(reply::put);
+        return reply;
     }
 
     /** Returns the sorted rows that this worker serves. */

@@ -5,14 +5,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.gngtree.cluster.build.workspace.BuildJob;
+import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.SelectedSample;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shuffle.RowSegments;
 
 /** Encodes a source's reply to a pull of training samples, in the layout of {@link RowExchange}. */
 final class SampleReplies {
+    /** The segment, and the message. */
+    private static final int COPY_COUNT = 2;
+
     private SampleReplies() {}
 
     /** Returns the sampled rows of {@code treeNodeIds} from the first {@code partitions}, up to the one that exceeds the transfer size. */
@@ -23,41 +28,35 @@ final class SampleReplies {
             int levelCount,
             List<Integer> partitions,
             int[] treeNodeIds) {
-        // A sample that is not cached takes long to compute, so no reply permit is held meanwhile.
-        List<NodeRows> blocks = new ArrayList<>();
-        int partitionCount = 0;
-        for (long size = 0;
-                partitionCount < partitions.size() && size < node.settings().transferBytes();
-                partitionCount++) {
-            Map<Integer, RowBlock> sample = workspace
+        int dimension = workspace.getInput().dimension();
+        List<SelectedSample> samples = new ArrayList<>();
+        int rowCount = 0;
+        long byteCount = 0;
+        while (samples.size() < partitions.size() && byteCount < node.settings().transferBytes()) {
+            samples.add(workspace
                     .getPartitions()
-                    .getState(partitions.get(partitionCount))
-                    .getSample(job, levelCount);
-            for (int treeNodeId : treeNodeIds) {
-                RowBlock rows = sample.get(treeNodeId);
-                if (rows != null) {
-                    blocks.add(new NodeRows(treeNodeId, rows));
-                    size += rows.getSerializedSize();
-                }
-            }
+                    .getState(partitions.get(samples.size()))
+                    .getSamples()
+                    .selectRows(job, levelCount, treeNodeIds));
+            rowCount += samples.getLast().rowCount();
+            byteCount = BuildSizing.estimateEncodedBytes(rowCount, dimension);
         }
-        int coveredCount = partitionCount;
-        return node.rpc()
-                .produceBulkReply(() -> encodeReply(workspace.getInput().dimension(), coveredCount, blocks));
+        try (var _ = node.memory().reserveBytes(MemoryPool.SORTS, COPY_COUNT * byteCount)) {
+            // A sample that is not cached takes long to read, so no reply permit is held meanwhile.
+            RowSegments.Encoder encoder = new RowSegments.Encoder(dimension);
+            encoder.reserveRows(rowCount);
+            samples.forEach(sample -> sample.pieces().forEach(piece -> addPiece(piece, treeNodeIds, encoder)));
+            return node.rpc()
+                    .produceBulkReply(() -> RowExchange.joinSegments(samples.size(), List.of(encoder.finishSegment())));
+        }
     }
 
-    private static ByteBuffer encodeReply(int dimension, int partitionCount, List<NodeRows> blocks) {
-        RowSegments.Encoder encoder = new RowSegments.Encoder(dimension);
-        for (NodeRows block : blocks) {
-            for (int row = 0; row < block.rows().getRowCount(); row++) {
-                encoder.addRow(block.rows(), row, block.treeNodeId());
+    private static void addPiece(Map<Integer, RowBlock> piece, int[] treeNodeIds, RowSegments.Encoder encoder) {
+        for (int treeNodeId : treeNodeIds) {
+            RowBlock rows = piece.get(treeNodeId);
+            for (int row = 0; rows != null && row < rows.getRowCount(); row++) {
+                encoder.addRow(rows, row, treeNodeId);
             }
         }
-        ByteBuffer segment = encoder.finishSegment();
-        return Codec.allocateBulk(Integer.BYTES + segment.remaining())
-                .putInt(partitionCount)
-                .put(segment);
     }
-
-    private record NodeRows(int treeNodeId, RowBlock rows) {}
 }

@@ -4,17 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.SharedValues;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.HedgePolicy;
-import org.gngtree.cluster.runtime.Transport;
 import org.gngtree.cluster.storage.InputChecksum;
 
 /** {@link ExecutionPlan.Shuffle#TWO_HOP}: a worker pulls from the relays of a {@link RelayGrid}, which pull from the sources. */
@@ -66,15 +62,6 @@ final class TwoHopShuffle implements ShufflePlan {
         values.getLevels(request.job(), request.levelCount());
         List<ByteBuffer> parts = new ArrayList<>();
         exchange.pullFromSources(workspace, kind, request, parts::add);
-        long size =
-                Integer.BYTES + parts.stream().mapToLong(ByteBuffer::remaining).sum();
-        if (size >= Transport.MAX_MESSAGE_BYTES) {
-            // The caller retries a refused set of partitions in halves.
-            throw new ApiException(ErrorCode.UNAVAILABLE, "the " + size + " relayed bytes exceed one message");
-        }
-        ByteBuffer reply =
-                Codec.allocateBulk((int) size).putInt(request.partitions().size());
-        parts.forEach(reply::put);
-        return reply;
+        return RowExchange.joinSegments(request.partitions().size(), parts);
     }
 }

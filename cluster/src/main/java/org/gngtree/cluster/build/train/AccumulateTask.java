@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.train;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.workspace.BuildJob;
@@ -62,16 +63,21 @@ final class AccumulateTask implements PartitionTask<AccumulateTask.Round, List<R
             Workspace workspace, BuildJob job, Round round, List<Integer> partitions) {
         List<GngState> states = round.states.stream().map(GngState::fromBytes).toList();
         RowBlock noRows = new RowBlock(workspace.getInput().dimension(), 0);
-        return partitionIndex -> {
-            Map<Integer, RowBlock> sample =
-                    workspace.getPartitions().getState(partitionIndex).getSample(job, round.levelCount);
-            return scheduler.runWork(
-                    Scheduler.WorkClass.BACKGROUND,
-                    () -> IntStream.range(0, states.size())
-                            .mapToObj(index ->
-                                    states.get(index).accumulate(sample.getOrDefault(round.treeNodeIds[index], noRows)))
-                            .toList());
-        };
+        Function<Map<Integer, RowBlock>, List<RoundStatistics>> accumulator = piece -> scheduler.runWork(
+                Scheduler.WorkClass.BACKGROUND,
+                () -> IntStream.range(0, states.size())
+                        .mapToObj(index ->
+                                states.get(index).accumulate(piece.getOrDefault(round.treeNodeIds[index], noRows)))
+                        .toList());
+        return partitionIndex -> workspace
+                .getPartitions()
+                .getState(partitionIndex)
+                .getSamples()
+                .selectRows(job, round.levelCount, round.treeNodeIds)
+                .pieces()
+                .map(accumulator)
+                .reduce(this::mergeResults)
+                .orElseGet(() -> accumulator.apply(Map.of()));
     }
 
     @Override

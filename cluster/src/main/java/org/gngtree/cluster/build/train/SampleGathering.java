@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.shuffle.Shuffle;
+import org.gngtree.cluster.build.workspace.BuildInput;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.TaskSlots;
@@ -32,6 +33,8 @@ import org.gngtree.core.tree.UpperTree;
 final class SampleGathering implements TrainingPlan {
     private static final RpcMethod<TrainRequest, byte[][]> TRAIN = RpcMethod.define(
             "build.train", RpcMethod.Purpose.TRAINING, RpcMethod.LONG_TIMEOUT, TrainRequest.class, byte[][].class);
+    private static final int SPARE_DEVIATION_COUNT = 5;
+
     private final NodeContext node;
     private final Shuffle shuffle;
 
@@ -77,7 +80,10 @@ final class SampleGathering implements TrainingPlan {
         long groupBytes = 0;
         for (int start = 0, index = 0; index < treeNodeIds.size(); index++) {
             groupBytes += estimateSampleBytes(tree, treeNodeIds.get(index));
-            if (groupBytes >= targetBytes || index == treeNodeIds.size() - 1) {
+            if (groupBytes >= targetBytes
+                    || index == treeNodeIds.size() - 1
+                    || groupBytes + estimateSampleBytes(tree, treeNodeIds.get(index + 1))
+                            > node.settings().maxSubtreeBytes()) {
                 groups.add(treeNodeIds.subList(start, index + 1).stream()
                         .mapToInt(Integer::intValue)
                         .toArray());
@@ -94,13 +100,20 @@ final class SampleGathering implements TrainingPlan {
         return BuildSizing.estimateRowBytes(rowCount, tree.getDimension());
     }
 
+    /** Leaves room for random variation, because a block that grows needs 2.5 times its size. */
+    private static RowBlock allocateSample(BuildInput input, NodeSpec spec) {
+        long expectedCount = SampleSelector.of(input.parameters(), spec).getExpectedRowCount();
+        long capacity = expectedCount + (long) (SPARE_DEVIATION_COUNT * Math.sqrt((double) expectedCount));
+        return new RowBlock(input.dimension(), Math.toIntExact(Math.min(capacity, spec.rowCount())));
+    }
+
     private byte[][] trainLocally(Workspace workspace, TrainRequest request) {
         workspace.getValues().getLevels(request.job(), request.levelCount());
         OpenNodes openNodes = workspace.getValues().getOpenNodes(request.job(), request.levelCount());
         int[] treeNodeIds = request.treeNodeIds();
         return TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> {
             List<RowBlock> samples = Arrays.stream(treeNodeIds)
-                    .mapToObj(treeNodeId -> new RowBlock(workspace.getInput().dimension(), 0))
+                    .mapToObj(treeNodeId -> allocateSample(workspace.getInput(), openNodes.findSpec(treeNodeId)))
                     .toList();
             shuffle.pullSamples(
                     workspace,

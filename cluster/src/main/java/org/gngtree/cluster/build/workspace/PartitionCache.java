@@ -13,6 +13,10 @@ public final class PartitionCache {
     final BuildInput input;
     final SharedValues values;
     final CacheBudget budget;
+
+    /** The most rows in a piece of {@link SelectedSample}. */
+    final int pieceRowCount;
+
     private final Map<Integer, PartitionState> states = new ConcurrentHashMap<>();
     private final Memoizer<Integer, SampleSelectors> selectorsByLevel = new Memoizer<>();
     private final Memoizer<Integer, SampleSelectors> candidateSelectorsByLevel = new Memoizer<>();
@@ -22,6 +26,8 @@ public final class PartitionCache {
         this.input = input;
         this.values = values;
         this.budget = new CacheBudget(node, input.rowCount(), input.dimension());
+        this.pieceRowCount =
+                (int) Math.ceilDiv(node.settings().transferBytes(), BuildSizing.estimateRowBytes(1, input.dimension()));
     }
 
     public PartitionState getState(int partitionIndex) {

@@ -3,7 +3,6 @@ package org.gngtree.cluster.build.workspace;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputChecksum;
@@ -27,10 +26,9 @@ public final class PartitionState {
     private final PartitionCache cache;
     private final Partition partition;
     private final Memoizer<Integer, int[]> assignmentComputations = new Memoizer<>();
-    private final Memoizer<Integer, Map<Integer, RowBlock>> sampleComputations = new Memoizer<>();
-    private final CacheSlot<int[]> assignmentSlot = new CacheSlot<>();
-    private final CacheSlot<Candidates> candidateSlot = new CacheSlot<>();
-    private final CacheSlot<Map<Integer, RowBlock>> sampleSlot = new CacheSlot<>();
+    private final CacheSlot<int[]> assignmentSlot;
+    private final PartitionSamples samples;
+
     /** Null until the first read decides it. */
     private @Nullable Boolean isResident;
 
@@ -39,6 +37,12 @@ public final class PartitionState {
     PartitionState(PartitionCache cache, Partition partition) {
         this.cache = cache;
         this.partition = partition;
+        assignmentSlot = new CacheSlot<>(cache.budget);
+        samples = new PartitionSamples(cache, this);
+    }
+
+    public PartitionSamples getSamples() {
+        return samples;
     }
 
     public Partition getPartition() {
@@ -82,55 +86,52 @@ public final class PartitionState {
         return getTreeNodeIds(job, levelCount, null);
     }
 
-    /** Returns the tree node ids. A pass that computes them keeps the rows of {@code candidateSelectors}, which saves {@link #getSample} a pass. */
+    /** Returns the tree node ids. A pass that computes them keeps the rows of {@code candidateSelectors}, which saves {@link PartitionSamples} a pass. */
     public int[] getTreeNodeIds(BuildJob job, int levelCount, @Nullable SampleSelectors candidateSelectors) {
         List<Level> levels = cache.values.getLevels(job, levelCount);
         if (levelCount == 0) {
             return new int[partition.rowCount()];
         }
         return assignmentComputations.computeShared(levelCount, () -> {
-            Cached<int[]> cached = assignmentSlot.cached;
+            CacheSlot.Entry<int[]> cached = assignmentSlot.getEntry();
             if (cached != null && cached.levelCount() == levelCount) {
                 return cached.value();
             }
-            Candidates candidates = candidateSelectors == null
-                    ? null
-                    : new Candidates(candidateSelectors, new RowBlock(cache.input.dimension(), 0));
-            int[] treeNodeIds = cached != null && cached.levelCount() < levelCount
-                    ? assignRows(cached.value().clone(), levels.subList(cached.levelCount(), levelCount), candidates)
-                    : assignRows(new int[partition.rowCount()], levels, candidates);
-            assignmentSlot.offerValue(new Cached<>(levelCount, treeNodeIds, (long) treeNodeIds.length * Integer.BYTES));
+            samples.clearBelow(levelCount);
+            SampleCandidates candidates =
+                    candidateSelectors == null ? null : new SampleCandidates(cache.budget, candidateSelectors);
             if (candidates != null) {
-                candidateSlot.offerValue(
-                        new Cached<>(levelCount, candidates, candidates.rows().getSerializedSize()));
+                samples.replaceCandidates(null);
             }
+            int[] treeNodeIds;
+            try {
+                treeNodeIds = cached != null && cached.levelCount() < levelCount
+                        ? assignRows(
+                                cached.value().clone(), levels.subList(cached.levelCount(), levelCount), candidates)
+                        : assignRows(new int[partition.rowCount()], levels, candidates);
+            } catch (RuntimeException error) {
+                if (candidates != null) {
+                    candidates.close();
+                }
+                throw error;
+            }
+            cacheAssignment(
+                    new CacheSlot.Entry<>(levelCount, treeNodeIds, (long) treeNodeIds.length * Integer.BYTES),
+                    candidates);
             return treeNodeIds;
         });
     }
 
-    /** Returns, by tree node id, the rows that the open nodes after {@code levelCount} levels train on. */
-    public Map<Integer, RowBlock> getSample(BuildJob job, int levelCount) {
-        Cached<Map<Integer, RowBlock>> cached = sampleSlot.cached;
-        if (cached != null && cached.levelCount() == levelCount) {
-            return cached.value();
+    /** Tree node ids save more work per byte than candidates, which are dropped if both do not fit. */
+    private void cacheAssignment(CacheSlot.Entry<int[]> assignment, @Nullable SampleCandidates candidates) {
+        assignmentSlot.offerEntry(assignment);
+        if (candidates != null) {
+            if (assignmentSlot.getEntry() == null) {
+                candidates.close();
+                assignmentSlot.offerEntry(assignment);
+            }
+            samples.replaceCandidates(candidates);
         }
-        SampleSelectors selectors = cache.getSelectors(job, levelCount);
-        int[] treeNodeIds = getTreeNodeIds(job, levelCount);
-        return sampleComputations.computeShared(levelCount, () -> {
-            Cached<Candidates> candidates = candidateSlot.cached;
-            RowBlock rows = candidates != null && candidates.value().selectors().includesSamples(selectors)
-                    ? candidates.value().rows()
-                    : readRows(reader -> readSampledRows(reader, treeNodeIds, selectors));
-            int[] rowNodeIds = new int[rows.getRowCount()];
-            Arrays.setAll(rowNodeIds, row -> treeNodeIds[(int) (rows.getIds()[row] - partition.getFirstId())]);
-            Map<Integer, RowBlock> sample =
-                    new AssignedRows(rows, rowNodeIds).groupSamples(selectors).copyGroups();
-            long byteCount = sample.values().stream()
-                    .mapToLong(RowBlock::getSerializedSize)
-                    .sum();
-            sampleSlot.offerValue(new Cached<>(levelCount, sample, byteCount));
-            return sample;
-        });
     }
 
     /** Frees the caches. The memory of resident rows stays reserved, for their sorted copy. */
@@ -139,9 +140,9 @@ public final class PartitionState {
             isResident = false;
             residentRows = null;
         }
-        assignmentSlot.clearValue();
-        candidateSlot.clearValue();
-        sampleSlot.clearValue();
+        assignmentSlot.clearBelow(Integer.MAX_VALUE);
+        samples.clearBelow(Integer.MAX_VALUE);
+        samples.replaceCandidates(null);
     }
 
     private BlockSource createBlockSource(ChunkReader reader) throws IOException {
@@ -156,7 +157,7 @@ public final class PartitionState {
                 Arrays.copyOfRange(values, start * dimension, (start + rowCount) * dimension));
     }
 
-    private int[] assignRows(int[] treeNodeIds, List<Level> levels, @Nullable Candidates candidates) {
+    private int[] assignRows(int[] treeNodeIds, List<Level> levels, @Nullable SampleCandidates candidates) {
         return readRows(reader -> {
             BlockSource source = createBlockSource(reader);
             int blockRowCount = reader.getBlockRowCount(levels.getLast().getPreferredRowCount());
@@ -176,24 +177,29 @@ public final class PartitionState {
         });
     }
 
-    /** Reads the rows that {@code selectors} contain, and as few others as is efficient. */
-    private RowBlock readSampledRows(ChunkReader reader, int[] treeNodeIds, SampleSelectors selectors)
-            throws IOException {
-        RowBlock sample = new RowBlock(cache.input.dimension(), 0);
-        BlockSource source = createBlockSource(reader);
-        for (int start = 0; start < treeNodeIds.length; start += reader.getBlockRowCount()) {
-            int end = Math.min(treeNodeIds.length, start + reader.getBlockRowCount());
-            int[] rows =
-                    selectors.selectRows(partition.getFirstId() + start, Arrays.copyOfRange(treeNodeIds, start, end));
-            if (rows.length * DENSE_SAMPLE_RATIO >= end - start) {
-                sample.addRows(source.readBlock(start, end - start), rows, 0, rows.length);
-            } else {
-                for (int row : rows) {
-                    sample.addRows(source.readBlock(start + row, 1));
+    /** Reads the rows with the ascending indexes {@code rows}, and as few others as is efficient. */
+    RowBlock readSelectedRows(int[] rows) {
+        return readRows(reader -> {
+            RowBlock selected = new RowBlock(cache.input.dimension(), rows.length);
+            BlockSource source = createBlockSource(reader);
+            for (int start = 0, end = 0; start < rows.length; start = end) {
+                int firstRow = rows[start] - rows[start] % reader.getBlockRowCount();
+                int rowCount = Math.min(reader.getBlockRowCount(), partition.rowCount() - firstRow);
+                while (end < rows.length && rows[end] < firstRow + rowCount) {
+                    end++;
+                }
+                RowBlock block =
+                        (end - start) * DENSE_SAMPLE_RATIO >= rowCount ? source.readBlock(firstRow, rowCount) : null;
+                for (int index = start; index < end; index++) {
+                    if (block == null) {
+                        selected.addRows(source.readBlock(rows[index], 1));
+                    } else {
+                        selected.addRow(block, rows[index] - firstRow);
+                    }
                 }
             }
-        }
-        return sample;
+            return selected;
+        });
     }
 
     /** All rows of the partition, and their checksums as they were read from the chunk. */
@@ -203,36 +209,5 @@ public final class PartitionState {
     @FunctionalInterface
     private interface BlockSource {
         RowBlock readBlock(int start, int rowCount) throws IOException;
-    }
-
-    /** The rows of the partition that {@code selectors} contain. */
-    private record Candidates(SampleSelectors selectors, RowBlock rows) {
-        void addSelectedRows(RowBlock block, int[] treeNodeIds) {
-            int[] selected = selectors.selectRows(block.getIds()[0], treeNodeIds);
-            rows.addRows(block, selected, 0, selected.length);
-        }
-    }
-
-    private record Cached<T>(int levelCount, T value, long byteCount) {}
-
-    /** Holds the value of the deepest level seen, as far as the budget allows. */
-    private final class CacheSlot<T> {
-        private volatile @Nullable Cached<T> cached;
-
-        synchronized void offerValue(Cached<T> offered) {
-            Cached<T> previous = cached;
-            if (previous == null || previous.levelCount() < offered.levelCount()) {
-                clearValue();
-                cached = cache.budget.tryReserveBytes(offered.byteCount()) ? offered : null;
-            }
-        }
-
-        synchronized void clearValue() {
-            Cached<T> previous = cached;
-            if (previous != null) {
-                cache.budget.releaseBytes(previous.byteCount());
-                cached = null;
-            }
-        }
     }
 }
