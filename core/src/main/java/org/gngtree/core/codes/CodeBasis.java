@@ -65,6 +65,10 @@ public final class CodeBasis {
     }
 
     public long getMemoryBytes() {
+        return estimateMemoryBytes(dimension);
+    }
+
+    public static long estimateMemoryBytes(int dimension) {
         return 2L * getSerializedSize(dimension);
     }
 

@@ -44,6 +44,11 @@ public final class Splitter {
         return new Splitter(childCount, null, minId, (maxId - minId) / childCount + 1);
     }
 
+    /** Returns an equal splitter that takes less memory, and longer to {@link #createAssigner create an assigner}. */
+    public Splitter removePadding() {
+        return centres == null ? this : new Splitter(childCount, centres.removePadding(), 0, 0);
+    }
+
     /** Returns the number of child indexes. A child may receive no rows. */
     public int getChildCount() {
         return childCount;

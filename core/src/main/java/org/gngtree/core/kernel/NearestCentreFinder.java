@@ -32,8 +32,8 @@ public final class NearestCentreFinder {
     private long wideSlots;
 
     public NearestCentreFinder(CentreSet centres) {
-        this.centres = centres;
-        Kernels.prefetchArray(centres.getColumns());
+        this.centres = centres.addPadding();
+        Kernels.prefetchArray(this.centres.getColumns());
     }
 
     /**

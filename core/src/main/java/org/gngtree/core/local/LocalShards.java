@@ -46,7 +46,10 @@ final class LocalShards implements Closeable {
         long maxIndexBytes = 1;
         try {
             for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
-                long indexBytes = ShardIndex.estimateMemoryBytes(Files.size(LocalIndex.getIndexPath(directory, shard)));
+                long indexBytes = ShardIndex.estimateMemoryBytes(
+                        Files.size(LocalIndex.getIndexPath(directory, shard)),
+                        manifest.getUpperTree().getDimension(),
+                        manifest.getUpperTree().getParameters().leafSize());
                 maxIndexBytes = Math.max(maxIndexBytes, indexBytes);
                 if (indexBytes <= freeBytes) {
                     ShardIndex index = readIndex(shard);

@@ -26,7 +26,7 @@ public record IndexNode(
         Hyperbox box,
         @Nullable Splitter splitter,
         List<IndexNode> children) {
-    private static final int SCALAR_SIZE = 2 + Integer.BYTES + 2 * Long.BYTES;
+    static final int SCALAR_SIZE = 2 + Integer.BYTES + 2 * Long.BYTES;
 
     public boolean isLeaf() {
         return children.isEmpty();
@@ -85,7 +85,7 @@ public record IndexNode(
         long minId = buffer.getLong();
         long maxId = buffer.getLong();
         Hyperbox box = new Hyperbox(Buffers.getFloats(buffer, dimension), Buffers.getFloats(buffer, dimension));
-        Splitter splitter = childCount == 0 ? null : Splitter.readFrom(buffer);
+        Splitter splitter = childCount == 0 ? null : Splitter.readFrom(buffer).removePadding();
         List<IndexNode> children = new ArrayList<>();
         for (int childRow = firstRow;
                 children.size() < childCount;

@@ -50,9 +50,7 @@ public final class IndexSegment {
             endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
         }
         memoryBytes = leafBytes.capacity()
-                + exactLeaves.stream()
-                        .mapToLong(ExactLeaf::estimateOverheadBytes)
-                        .sum()
+                + exactLeaves.size() * estimateLeafOverheadBytes(basis.getDimension())
                 + (codes == null ? 0 : codes.getMemoryBytes());
     }
 
@@ -97,15 +95,15 @@ public final class IndexSegment {
         return memoryBytes;
     }
 
+    /** Covers the objects of an {@link ExactLeaf}, and the column offset of each axis. */
+    static long estimateLeafOverheadBytes(int dimension) {
+        return 2L * IndexSubtree.NODE_OVERHEAD_BYTES + (long) dimension * Integer.BYTES;
+    }
+
     private static int findFirstAbove(int[] ascendingValues, int value) {
         return Math.abs(Arrays.binarySearch(ascendingValues, value) + 1);
     }
 
     /** A leaf and its values. */
-    public record ExactLeaf(IndexNode node, ExactRows rows) {
-        /** Covers the objects, and the column offset of each axis. */
-        private long estimateOverheadBytes() {
-            return 2L * IndexSubtree.NODE_OVERHEAD_BYTES + (long) node.box().lower().length * Integer.BYTES;
-        }
-    }
+    public record ExactLeaf(IndexNode node, ExactRows rows) {}
 }

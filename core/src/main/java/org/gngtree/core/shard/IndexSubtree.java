@@ -9,7 +9,6 @@ import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.io.SectionReader;
-import org.gngtree.core.kernel.CentreSet;
 
 /** One subtree of a {@link ShardIndex}. Immutable. */
 public final class IndexSubtree {
@@ -38,17 +37,8 @@ public final class IndexSubtree {
         region = new Region(root.box(), Buffers.getFloats(ball, dimension), ball.getDouble());
         memoryBytes = segments.stream().mapToLong(IndexSegment::getMemoryBytes).sum()
                 + nodeBytes.length
-                + root.streamNodes()
-                        .mapToLong(node -> estimateOverheadBytes(node, dimension))
-                        .sum()
+                + NODE_OVERHEAD_BYTES * root.streamNodes().count()
                 + ids.getBytes().length;
-    }
-
-    /** A {@link CentreSet} has room for the maximum number of centres, however many the file stores. */
-    private static long estimateOverheadBytes(IndexNode node, int dimension) {
-        int unusedCentreCount =
-                node.isLeaf() ? 0 : CentreSet.MAX_CENTRE_COUNT - node.children().size();
-        return NODE_OVERHEAD_BYTES + (long) unusedCentreCount * dimension * Float.BYTES;
     }
 
     public IndexNode getRoot() {

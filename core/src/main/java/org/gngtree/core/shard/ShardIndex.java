@@ -59,9 +59,14 @@ public final class ShardIndex {
         return new ShardIndex(dimension, basis, subtrees, summary);
     }
 
-    /** Estimates {@link #getMemoryBytes} before the file is opened. */
-    public static long estimateMemoryBytes(long fileSize) {
-        return fileSize + fileSize / 4;
+    /**
+     * Estimates {@link #getMemoryBytes} from above before the file is opened. It assumes as many leaves as the file can hold: each with a
+     * box, a centre, and 2-byte ids for a quarter of {@code leafSize} rows.
+     */
+    public static long estimateMemoryBytes(long fileSize, int dimension, int leafSize) {
+        long leafCount = fileSize / (IndexNode.SCALAR_SIZE + 3L * dimension * Float.BYTES + leafSize / 2);
+        long leafOverheadBytes = IndexSubtree.NODE_OVERHEAD_BYTES + IndexSegment.estimateLeafOverheadBytes(dimension);
+        return fileSize + CodeBasis.estimateMemoryBytes(dimension) + leafCount * leafOverheadBytes;
     }
 
     public int getDimension() {

@@ -15,6 +15,7 @@ import org.gngtree.core.shard.TestIndex;
 import org.gngtree.core.tree.Subtree;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** An index file is read whole, so every damage must be detected when it is opened, and later damage has no effect. */
@@ -80,11 +81,35 @@ class IndexFileTest {
 
         ShardIndex index = TestSearch.openFile(file);
         assertThat(file.length).isLessThanOrEqualTo(60 * rowCount);
-        assertThat(index.getMemoryBytes()).isLessThanOrEqualTo(ShardIndex.estimateMemoryBytes(file.length));
+        assertThat(index.getMemoryBytes()).isLessThanOrEqualTo(file.length + file.length / 4);
         assertThat(index.getIds(0, rowCount))
                 .isEqualTo(Arrays.stream(subtrees.getFirst().rowOrder())
                         .mapToLong(row -> ids[row])
                         .toArray());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2,1,3000",
+        "2,4,3000",
+        "2,1024,20000",
+        "64,1,1000",
+        "64,8,2000",
+        "64,1024,5000",
+        "2048,1,100",
+        "2048,8,200",
+        "2048,1024,100"
+    })
+    void memoryEstimateCoversSmallLeavesAndHighDimensions(int dimension, int leafSize, int rowCount)
+            throws IOException {
+        for (InputKind kind : List.of(InputKind.CLUSTERS, InputKind.NEARLY_IDENTICAL, InputKind.IDENTICAL)) {
+            RowBlock rows = TestIndex.generateRows(kind, rowCount, dimension);
+            byte[] file = TestSearch.writeFile(
+                    TestIndex.build(rows, leafSize, rowCount).subtrees().getFirst());
+            long memoryBytes = TestSearch.openFile(file).getMemoryBytes();
+            assertThat(ShardIndex.estimateMemoryBytes(file.length, dimension, leafSize))
+                    .isBetween(memoryBytes, 3 * memoryBytes);
+        }
     }
 
     private static byte[] writeFile(RowBlock rows) throws IOException {

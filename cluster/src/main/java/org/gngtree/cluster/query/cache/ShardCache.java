@@ -16,6 +16,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryBudget;
@@ -273,8 +276,18 @@ public final class ShardCache {
                 <= Math.min((long) (budgetBytes * share), node.memory().getShardCacheCapacity());
     }
 
+    /** A file whose build this worker's catalog lacks counts with its own size until it is loaded. */
     private long estimateBytes(String name) {
-        return ShardIndex.estimateMemoryBytes(store.getSize(name));
+        Catalog catalog = node.getCatalog();
+        long fileSize = store.getSize(name);
+        return Optional.ofNullable(catalog.builds().get(BlobNames.getOwnerId(name)))
+                .map(Build::specification)
+                .flatMap(specification -> Optional.ofNullable(catalog.datasets().get(specification.dataset()))
+                        .map(dataset -> ShardIndex.estimateMemoryBytes(
+                                fileSize,
+                                dataset.dimension(),
+                                specification.toTreeParameters().leafSize())))
+                .orElse(fileSize);
     }
 
     /** Shrinking the reservation can start waiting searches, so the caller must not hold the monitor. */
