@@ -1,0 +1,222 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.gngtree.api.Answer;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.node.ClusterNode;
+import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.Machine;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Workers whose indexes or training samples exceed their caches. Every answer is compared with a scan, and every tree with a local build. */
+class SmallHeapTest {
+    private static final long HEAP_BYTES = 1 << 20;
+    private static final int LEAF_SIZE = 32;
+
+    /** The rows whose resident indexes take about a tenth of the heap. */
+    private static final int TENTH_HEAP_ROW_COUNT = 4000;
+
+    private final List<MemoryBudget> budgets = new ArrayList<>();
+    private final List<String> openedNames = new ArrayList<>();
+    private final Map<String, Long> peakBytesByPool = new TreeMap<>();
+
+    @Test
+    void answersQueriesThatNeedMoreIndexesThanFit() {
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 7 * TENTH_HEAP_ROW_COUNT);
+            requireAnswers(scripted, 1);
+            openedNames.clear();
+            requireAnswers(scripted, 1);
+            assertThat(openedNames).anyMatch(BlobKind.INDEX::matchesName);
+        });
+    }
+
+    @Test
+    void survivorOfThreeWorkersAnswersForAll() {
+        ScriptedCluster scripted = createCluster(3, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 7 * TENTH_HEAP_ROW_COUNT);
+            scripted.cluster.getNode("worker-1").getMachine().killProcess();
+            scripted.cluster.getNode("worker-2").getMachine().killProcess();
+            requireAnswers(scripted, 1);
+            openedNames.clear();
+            requireAnswers(scripted, 1);
+            assertThat(openedNames).anyMatch(BlobKind.INDEX::matchesName);
+        });
+    }
+
+    @Test
+    void answersForTwoVersionsOfWhichOneFits() {
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 4 * TENTH_HEAP_ROW_COUNT);
+            awaitCommit(scripted, submitBuild(scripted, 2, null));
+            openedNames.clear();
+            LongStream.of(1, 2, 1, 2).forEach(version -> requireAnswers(scripted, version));
+            assertThat(openedNames).anyMatch(BlobKind.INDEX::matchesName);
+        });
+    }
+
+    @Test
+    void fullShardCacheLeavesMemoryToTheBuildCache() {
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 5 * TENTH_HEAP_ROW_COUNT);
+            assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(HEAP_BYTES / 3);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            peakBytesByPool.clear();
+            awaitCommit(scripted, submitBuild(scripted, 2, null));
+            assertThat(peakBytesByPool.get("build_cache")).isGreaterThan(HEAP_BYTES / 8);
+        });
+    }
+
+    /** Two versions take a third of the heap, as they do with 5M rows of 64 dimensions per worker and 4 GiB. */
+    @Test
+    void bothVersionsStayResidentDuringARebuild() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 13 * TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 2, null);
+            while (!scripted.builds.getStatus(buildId).state().isFinal()) {
+                requireAnswer(scripted, QueryRequest.createKnn(new float[2], 10));
+            }
+            requireAnswers(scripted, 2);
+            assertThat(peakBytesByPool.get("shard_cache")).isGreaterThan(8 * HEAP_BYTES * 32 / 100);
+            // A file is opened once to load it, and once to verify it.
+            assertThat(openedNames)
+                    .filteredOn(BlobKind.INDEX::matchesName)
+                    .isNotEmpty()
+                    .allMatch(name -> Collections.frequency(openedNames, name) <= 2);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void sampleThatExceedsTheBuildCacheGivesTheSameTree(ExecutionPlan.Training training) {
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(40_000);
+            awaitCommit(scripted, submitBuild(scripted, 1, training));
+            long limitBytes = budgets.getFirst().getLimitBytes(MemoryPool.BUILD_CACHE);
+            assertThat(peakBytesByPool.get("build_cache")).isBetween(limitBytes * 9 / 10, limitBytes);
+        });
+    }
+
+    private static void importAndBuild(ScriptedCluster scripted, int rowCount) {
+        scripted.importer.uploadDistinctRows(rowCount);
+        awaitCommit(scripted, submitBuild(scripted, 1, null));
+    }
+
+    private static long submitBuild(ScriptedCluster scripted, long seed, ExecutionPlan.@Nullable Training training) {
+        return scripted.builds.submitBuild(
+                scripted.dataset,
+                new BuildRequest(seed, null, LEAF_SIZE, new ExecutionPlan(training, null, null, null)));
+    }
+
+    private static void awaitCommit(ScriptedCluster scripted, long buildId) {
+        assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+    }
+
+    /** Sends a kNN query and a box to {@code version}, and a batch to the latest one. Each reaches many shards. */
+    private static void requireAnswers(ScriptedCluster scripted, long version) {
+        requireAnswer(scripted, QueryRequest.createKnn(new float[2], 10_000).withVersion(version));
+        requireAnswer(
+                scripted, scripted.queries.createFullQuery().withPage(0L, 100).withVersion(version));
+        List<QueryRequest> batch = LongStream.range(0, 64)
+                .mapToObj(id -> QueryRequest.createKnn(scripted.dataset.getRow(id), 5))
+                .toList();
+        List<Answer> answers = scripted.client.callNode(
+                scripted.cluster.getNode("worker-0"),
+                api -> api.runQueryBatch(scripted.dataset.getName(), QueryBatchRequest.create(batch)));
+        for (int index = 0; index < batch.size(); index++) {
+            scripted.dataset.recordAnswer("batch", batch.get(index), answers.get(index), 0);
+        }
+    }
+
+    private static void requireAnswer(ScriptedCluster scripted, QueryRequest request) {
+        assertThat(scripted.queries.sendQuery(scripted.cluster.getNode("worker-0"), request, false, 0))
+                .isEmpty();
+    }
+
+    private ScriptedCluster createCluster(int workerCount, long heapBytes) {
+        ClusterSettings settings = new ClusterSettings(
+                List.of("coordinator-0"),
+                workerCount,
+                heapBytes,
+                64 << 10,
+                heapBytes / 32,
+                2 << 10,
+                8,
+                Duration.ofMinutes(5),
+                Duration.ofHours(6));
+        ScriptedCluster scripted = new ScriptedCluster(
+                this::startNode,
+                new ClusterShape(
+                        1, workerCount, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                budgets.forEach(budget -> budget.listUsage()
+                        .forEach(usage -> peakBytesByPool.merge(usage.poolName(), usage.reservedBytes(), Math::max)));
+            }
+        });
+        return scripted;
+    }
+
+    private ClusterApi startNode(
+            NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        ClusterNode node = new ClusterNode(
+                descriptor,
+                settings,
+                new NodeRuntime(runtime.scheduler(), runtime.transport(), recordOpenedFiles(runtime.disk())),
+                log);
+        budgets.add(node.getMemoryBudget());
+        node.start();
+        return node.getApi();
+    }
+
+    private Disk recordOpenedFiles(Disk disk) {
+        return (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getReturnType() == ByteSource.class) {
+                        openedNames.add((String) arguments[0]);
+                    }
+                    try {
+                        return method.invoke(disk, arguments);
+                    } catch (InvocationTargetException error) {
+                        throw error.getCause();
+                    }
+                });
+    }
+}
