@@ -40,6 +40,63 @@ because only this size fills the heap. Three budgets were wrong:
 After all three, the heap in use at the end of a marking cycle was at most 1.3 GB on the six workers inspected, with no
 full collection, and their peak resident size was 2.3 GB.
 
+## Too little memory must cost only time
+
+Release 0.2.0 needs a shard's whole index on the heap, 56 bytes per row, and it pinned all indexes of a request at once. These cases
+ran as real processes with `skewed` rows, a 1 GiB heap and 4 visible cores unless stated. They are measured, one run each, on a shared
+32-core machine with a load average of 20 to 150, so bytes and errors are reliable and times only to a factor of about two. All versions that
+answered returned the same ids.
+
+| Case | 0.1.0 | 0.2.0 | With changes 1 to 4 |
+|---|---|---|---|
+| One worker, 12M rows: kNN at the origin; batch of 64 | 0.1 s; 1.0 s | 503; 503 | 0.8-7.4 s; 2.6 s |
+| Survivor of three workers, 11.2M rows: the same | 0.1 s; 1.1 s | 503; 503 | 0.8 s; 2.7 s |
+| 12 kNN queries that alternate between two versions of 7M rows | 0.03-0.36 s | 0.15-5.4 s, and no 503 in this run | 0.16-3.1 s |
+| Rebuild of 6M rows: bytes read; time | 7.1 GB; 20, 22 s | 10.1 GB; 27, 31 s | 7.1 GB; 19, 18 s |
+| Rebuild of 7M rows | 8.2 GB; 14 s | 20.0 GB; 56 s | 8.2 GB; 23 s |
+| 512 MiB, serving 5M rows: build of 16,000 `uniform` rows of dimension 2,048 | `OutOfMemoryError` | unfinished after 70 s and 46 GB | 21, 27 s; 9.1 GB (32 cores) |
+
+**1. Shards are searched in turn.** This alone removes every 503 (1.6 s and 2.5 s in the first row). An index that does not fit is dropped
+after its searches. Evicting the least recently used one would make a query that cycles through more than the cache miss every file.
+
+**2. The shard cache borrows.** Only 3/16 of the heap counts towards the total, and the rest is returned once all pools exceed 5/8. This alone
+brings the rebuild of 6M rows to 7.1 GB. Both fractions were guesses, and stayed:
+
+- With 2,200 MiB, one core and 5M rows on each of three workers, two rebuilds under queries held 629 MB of indexes until `commit` and 826 MB at
+  the switch. The other pools peaked at 328 MB, and eviction would start at 1,442 MB together. There was no full collection.
+- A higher borrowing limit has no room. With 584 MB reserved of 1 GiB, full collections left up to 676 MiB, and five or six ran per
+  rebuild, 70 ms each, in its last seconds.
+
+**3. Training samples are reserved before they are read.** With changes 1 and 2 the wide build finished in 36 s, but with about 130 full
+collections. At dimension 2,048 a sample is most of a 32 MiB partition, and every step held a copy that no pool counted:
+
+| Copy | Now |
+|---|---|
+| The sample and the candidates grew by half at a time, were copied into groups, and only then offered to the cache, which counted their length and not their capacity | Counted first, reserved, and stored in exact pieces of at most 2 MiB. Candidates hand their reservation to the sample |
+| A refused sample was still built whole, for all tree nodes, in every round and for every pull | Only the requested tree nodes' rows are read, one piece at a time |
+| A reply held the rows unpacked, packed, and as a message; its receiver unpacked all of them again | Blocks of 1 MiB on both sides, and the two packed copies are reserved |
+| The trainer's block, and the index writer's two, grew by half at a time | Allocated once |
+
+G1's 8 MiB regions made it worse, because each array above 4 MiB takes whole regions: one dump had 335 MiB of arrays in a full 512 MiB heap.
+The change leaves 4 full collections. I expected it to make the build fast too, but it takes 16 s even with 1 GiB and everything cached.
+Nearly all of that is `train`, whose levels send 7 MB of centres, so the upper tree of such rows appears to be very deep.
+
+Still uncounted: a builder keeps all replies of one source until the last has arrived, which is a whole shard in a small cluster, and the index
+writer copies a segment, which is a whole subtree at high dimensions.
+
+**4. Resident splitters have no padding.** The kernels want 32 centres, and a node above small leaves has two or three. A search now pads a copy for
+the few nodes on its way to the seed. Resident size in relation to the file, for clustered rows:
+
+| Dimension, leaf size | Padded | Now | Estimate |
+|---|---|---|---|
+| 64, 1,024 | 1.08 | 1.06 | 1.68 |
+| 64, 1 | 2.47 | 1.20 | 1.96 |
+| 2,048, 8 | 2.13 | 1.14 | 1.63 |
+| 2, 4 | 4.29 | 3.83; 8.24 for equal rows | 11.2 |
+
+The estimate was 1.25 throughout. It now assumes as many leaves as the file can hold. Its excess costs little, because the actual size replaces it
+after each load.
+
 ## Untried
 
 Codes off the heap. [direct-io.md](direct-io.md) later replaced the shrinking heap, and found collector settings that do matter.
