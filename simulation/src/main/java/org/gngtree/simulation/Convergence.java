@@ -76,6 +76,16 @@ final class Convergence {
         });
     }
 
+    /** Waits until the cluster reports that the draining {@code worker} can be switched off. */
+    void awaitDrain(String worker) {
+        waitUntilResolved("worker-drains", () -> {
+            ClusterStatus status = client.callWithRetries("get cluster status", ClusterApi::getClusterStatus);
+            boolean drained = status.nodes().stream()
+                    .anyMatch(node -> node.name().equals(worker) && node.draining() && node.blobCount() == 0);
+            return drained ? null : status.toString();
+        });
+    }
+
     private void runWithDeadline(String check, Runnable action, Supplier<String> describeState) {
         cluster.getTrace().writeLog("simulation", "waits for " + check);
         CompletableFuture<Void> timer = cluster.getClientProcess().startTimer(TIMEOUT);

@@ -6,16 +6,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
-import org.gngtree.api.ClusterApi;
-import org.gngtree.api.ClusterStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
-import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.simulation.check.BuildHistory;
@@ -88,11 +84,19 @@ final class OutageChecks {
         Objects.requireNonNull(checks.get(name)).run();
     }
 
-    /** Destroys every replica of an input chunk, and checks that a build fails, names it and changes nothing. */
+    /**
+     * Destroys every replica of an input chunk twice. With row files, queries must answer and a build must commit. Without
+     * them, a build must fail, name the chunk and change nothing.
+     */
     void checkLostInput(BuildHistory buildHistory) {
         trace.incrementCounter("loss of input");
+        if (cluster.hasAllRowFiles(
+                cluster.getCommittedCatalog().requireDataset(dataset.getName()).requireVersion(null))) {
+            checkRestoredInput();
+        }
         long version = dataset.getAcknowledgedVersion();
         String chunkName = drawChunk().name();
+        faults.destroyRowFiles();
         faults.destroyFile(chunkName);
         buildHistory.expectFailure();
         convergence.runWithDeadline("lost-input-fails-build", () -> {
@@ -107,13 +111,21 @@ final class OutageChecks {
         checkQueryWithoutChunk(workload.getQueries().createFullRadiusQuery(), chunkName, version);
     }
 
-    /** A version whose row files are intact must answer. Any other one may instead fail with the name of the lost chunk. */
-    private void checkQueryWithoutChunk(QueryRequest request, String chunkName, long minVersion) {
-        if (hasAllRowFiles()) {
-            trace.incrementCounter("queries from row files after a loss of input");
-            requireAnswer(client.drawNode(), request, minVersion);
-            return;
+    private void checkRestoredInput() {
+        trace.incrementCounter("queries from row files after a loss of input");
+        Catalog catalog = cluster.getCommittedCatalog();
+        long buildId =
+                catalog.requireDataset(dataset.getName()).requireVersion(null).buildId();
+        faults.destroyFile(random.drawElement(catalog.getInput(buildId)).blobName());
+        for (QueryRequest request : workload.getQueries().createFullQueries()) {
+            requireAnswer(client.drawNode(), request, dataset.getAcknowledgedVersion());
         }
+        convergence.runWithDeadline("lost-input-is-restored", () -> builds.awaitBuild(builds.submitBuild(dataset)));
+        convergence.awaitStorage();
+    }
+
+    /** The history check rejects a wrong answer; this one adds that an error names the lost chunk. */
+    private void checkQueryWithoutChunk(QueryRequest request, String chunkName, long minVersion) {
         workload.getQueries()
                 .sendQuery(client.drawNode(), request, false, minVersion)
                 .ifPresent(error -> trace.require(
@@ -121,15 +133,6 @@ final class OutageChecks {
                                 && String.valueOf(error.getMessage()).contains(chunkName),
                         "lost-input-is-named",
                         error::toString));
-    }
-
-    private boolean hasAllRowFiles() {
-        Catalog catalog = cluster.getCommittedCatalog();
-        Version version = catalog.requireDataset(dataset.getName()).requireVersion(null);
-        BuildKey build = catalog.getBuildKey(version.buildId());
-        return IntStream.range(0, version.shardCount())
-                .allMatch(shard -> listHolders(catalog.requireBlob(build.getIndexName(shard))).stream()
-                        .anyMatch(holder -> holder.getMachine().getDisk().hasIntactFile(build.getRowsName(shard))));
     }
 
     /** Sends a query that must succeed at the first attempt, from version {@code minVersion} or a later one. */
@@ -220,12 +223,7 @@ final class OutageChecks {
     private void checkDraining(SimulatedNode worker) {
         String name = worker.getName();
         client.runWithRetries("drain " + name, api -> api.setDraining(name, true, null));
-        convergence.waitUntilResolved("worker-drains", () -> {
-            ClusterStatus status = client.callWithRetries("get cluster status", ClusterApi::getClusterStatus);
-            boolean drained = status.nodes().stream()
-                    .anyMatch(node -> node.name().equals(name) && node.draining() && node.blobCount() == 0);
-            return drained ? null : status.toString();
-        });
+        convergence.awaitDrain(name);
         // With the drained worker off, the others must still tolerate the loss of two workers.
         List<SimulatedNode> victims = new ArrayList<>(random.drawElements(drawShardHolders(), 2));
         victims.add(worker);

@@ -113,7 +113,9 @@ public final class Simulation {
         } else {
             build.run();
         }
-        outages.requireAnswer(client.drawNode(), workload.getQueries().createFullQuery(), 1);
+        workload.getQueries()
+                .createFullQueries()
+                .forEach(request -> outages.requireAnswer(client.drawNode(), request, 1));
     }
 
     private void runClientsUnderFaults() {

@@ -125,10 +125,11 @@ class LabelsAndFilesTest {
 
     /** Requests every row of {@code version} from the index and by a scan. */
     private void assertAnswers(SimulatedNode node, long version) {
-        QueryRequest request = scripted.queries.createFullQuery().withVersion(version);
-        assertThat(scripted.queries.sendQuery(node, request, /* scan= */ false, 0))
-                .isEmpty();
-        assertThat(scripted.queries.sendQuery(node, request, /* scan= */ true, 0))
-                .isEmpty();
+        for (QueryRequest request : scripted.queries.createFullQueries()) {
+            assertThat(scripted.queries.sendQuery(node, request.withVersion(version), /* scan= */ false, 0))
+                    .isEmpty();
+            assertThat(scripted.queries.sendQuery(node, request.withVersion(version), /* scan= */ true, 0))
+                    .isEmpty();
+        }
     }
 }

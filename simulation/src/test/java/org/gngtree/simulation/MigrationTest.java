@@ -25,6 +25,7 @@ import org.gngtree.simulation.check.FileMonitor;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.fault.Faults;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.gngtree.simulation.runtime.SimulatedProcess;
@@ -113,6 +114,7 @@ class MigrationTest {
         });
     }
 
+    /** No row file survives its conversion, so the shard files are the only source of the lost rows. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void versionWithLostInputKeepsThreeCopiesOfItsRows(boolean isDeleted) {
@@ -128,31 +130,19 @@ class MigrationTest {
                     disk.getFiles().get(chunk.name()).invertByte((int) chunk.size() / 2);
                 }
             }
-            List<Blob> shards = listShards();
+            String drainedWorker = listShards().getFirst().replicas().getFirst();
+            new Faults(cluster).destroyRowFiles();
 
             startNodes();
-            scripted.convergence.waitUntilResolved(
-                    "conversion",
-                    () -> listShards().isEmpty() ? null : listShards().toString());
-
-            String drainedWorker = shards.getFirst().replicas().getFirst();
+            awaitConversion();
             scripted.client.runWithRetries("drain", api -> api.setDraining(drainedWorker, true, "key"));
+            scripted.convergence.awaitDrain(drainedWorker);
             scripted.client.sleep(Duration.ofMinutes(3));
 
-            for (Blob shard : shards) {
-                String rowsName = BlobNames.getSiblingName(shard.name(), BlobKind.ROWS);
-                assertThat(scripted.listHolders(shard))
-                        .hasSize(3)
-                        .allMatch(node -> node.getMachine().getDisk().hasIntactFile(rowsName));
-            }
-            // The other nodes learn of the last conversion with their next heartbeat.
-            scripted.client.sleep(Duration.ofSeconds(2));
-            scripted.listHolders(shards.getFirst())
-                    .subList(0, 2)
-                    .forEach(node -> node.getMachine().killProcess());
-            assertThat(scripted.queries.sendQuery(
-                            cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery(), false, 1))
-                    .isEmpty();
+            List<SimulatedNode> holders = scripted.listHolders(scripted.findFirstChunk());
+            assertThat(holders).hasSize(3).allMatch(node -> cluster.hasIntactFile(node.getName(), chunk.name()));
+            holders.subList(0, 2).forEach(node -> node.getMachine().killProcess());
+            assertThat(sendFullQuery()).isEmpty();
         });
     }
 
@@ -217,7 +207,7 @@ class MigrationTest {
                     }
                 }
             });
-            long buildId = scripted.builds.submitBuild(scripted.dataset);
+            long buildId = scripted.builds.submitBuildWithRowFiles(scripted.dataset);
             while (!stop.isDone()) {
                 scripted.client.sleep(Duration.ofSeconds(1));
             }
@@ -232,7 +222,7 @@ class MigrationTest {
     private long buildVersion() {
         scripted.importer.appendRows(1000);
         return scripted.builds
-                .awaitBuild(scripted.builds.submitBuild(scripted.dataset))
+                .awaitBuild(scripted.builds.submitBuildWithRowFiles(scripted.dataset))
                 .id();
     }
 
@@ -281,7 +271,7 @@ class MigrationTest {
 
     private Optional<ApiException> sendFullQuery() {
         return scripted.queries.sendQuery(
-                cluster.getNode("coordinator-0"), scripted.queries.createFullQuery(), false, 1);
+                cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery(), false, 1);
     }
 
     private void observeCommits(Consumer<Command> observer) {

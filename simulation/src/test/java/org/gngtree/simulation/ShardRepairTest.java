@@ -51,7 +51,7 @@ class ShardRepairTest {
                     .get(cluster.getCommittedCatalog().getBuildKey(buildId).getIndexName(0))
                     .truncateContents(1);
             convergence.awaitStorage();
-            assertThat(queries.sendQuery(worker, queries.createFullQuery(), false, 1))
+            assertThat(queries.sendQuery(worker, queries.createFullRadiusQuery(), false, 1))
                     .isEmpty();
         });
         loop.runUntil(scenario::isDone);

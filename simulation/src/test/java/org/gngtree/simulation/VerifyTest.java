@@ -22,7 +22,7 @@ class VerifyTest {
         DatasetClient datasets = new DatasetClient(scripted.cluster, scripted.dataset);
         scripted.runScenario(() -> {
             scripted.importer.appendRows(1000);
-            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.builds.awaitBuild(scripted.builds.submitBuildWithRowFiles(scripted.dataset));
             List<String> rowFileNames = new ArrayList<>();
             for (SimulatedNode node : scripted.cluster.getNodes()) {
                 SimulatedDisk disk = node.getMachine().getDisk();

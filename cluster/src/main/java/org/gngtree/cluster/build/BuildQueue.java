@@ -23,6 +23,7 @@ import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.DiskSpace;
 import org.gngtree.cluster.storage.ReplicaHealth;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Runs the queued builds on the leader, one at a time. The builds of a dataset run in submission order.
  *
  * <p>A build that meets an unavailable resource waits, says why, and lets the builds of other datasets overtake it. It
- * fails only if its input is confirmed lost or a defect recurs.
+ * fails only if rows of its input cannot be restored or a defect recurs.
  */
 public final class BuildQueue {
     private static final Logger LOG = LoggerFactory.getLogger(BuildQueue.class);
@@ -49,13 +50,15 @@ public final class BuildQueue {
     private final BuildServices services;
     private final NodeContext node;
     private final Leadership leadership;
+    private final InputRepair inputRepair;
 
     private final Map<String, Long> lossNanoTimes = new HashMap<>();
 
-    public BuildQueue(BuildServices services, Leadership leadership) {
+    public BuildQueue(BuildServices services, Leadership leadership, InputRepair inputRepair) {
         this.services = services;
         this.node = services.node;
         this.leadership = leadership;
+        this.inputRepair = inputRepair;
     }
 
     /** Runs builds until the leadership ends. */
@@ -166,6 +169,7 @@ public final class BuildQueue {
 
     /** Returns once the build is final, the leadership has ended, or the build yields to another one. */
     private void retryBuild(long buildId, BuildRun run, ProgressReporter progress) {
+        long startNanoTime = node.scheduler().getNanoTime();
         int defectCount = 0;
         double stalledFraction = -1;
         long stallNanoTime = 0;
@@ -178,7 +182,7 @@ public final class BuildQueue {
                     return;
                 }
                 LOG.info("Build {} is waiting: {}", buildId, error.getMessage());
-                progress.setWaitingReason(error.getMessage());
+                progress.setWaitingReason(findMissingRows(buildId).orElse(error.getMessage()));
                 double fraction = progress.getProgress().fraction();
                 if (fraction > stalledFraction) {
                     stalledFraction = fraction;
@@ -186,7 +190,7 @@ public final class BuildQueue {
                 }
                 Optional<String> failure = error.getCode() == ErrorCode.INTERNAL && ++defectCount >= MAX_DEFECT_COUNT
                         ? Optional.of("internal error: " + error.getMessage())
-                        : findLostInput(buildId).map(name -> "every replica of input file " + name + " is lost");
+                        : findLostInput(buildId, startNanoTime);
                 if (failure.isPresent()
                         && leadership.getCatalog().requireBuild(buildId).version() == null) {
                     leadership.commitCommand(new BuildCommands.FinishBuild(
@@ -201,7 +205,18 @@ public final class BuildQueue {
         }
     }
 
-    private Optional<String> findLostInput(long buildId) {
+    private Optional<String> findMissingRows(long buildId) {
+        return leadership.getCatalog().getInput(buildId).stream()
+                .map(Chunk::blobName)
+                .flatMap(name -> inputRepair.findMissingRows(name).map(rows -> describeLoss(name, rows)).stream())
+                .findFirst();
+    }
+
+    private static String describeLoss(String chunkName, String missingRows) {
+        return "every replica of input file " + chunkName + " is lost, and " + missingRows;
+    }
+
+    private Optional<String> findLostInput(long buildId, long startNanoTime) {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         List<String> lostNames = catalog.getInput(buildId).stream()
@@ -215,6 +230,11 @@ public final class BuildQueue {
                                 lossNanoTimes.computeIfAbsent(
                                         name, key -> node.scheduler().getNanoTime()),
                                 LOSS_CONFIRMATION_DELAY))
+                .flatMap(name ->
+                        inputRepair
+                                .findPermanentLoss(name, startNanoTime)
+                                .map(rows -> describeLoss(name, rows))
+                                .stream())
                 .findFirst();
     }
 }

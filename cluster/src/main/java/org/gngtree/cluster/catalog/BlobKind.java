@@ -5,6 +5,8 @@ import java.util.Locale;
 /** What a blob holds, and how the cluster replicates it. */
 public enum BlobKind {
     CHUNK(Replication.IRREPLACEABLE),
+    /** The surviving rows of a lost chunk: a chunk file whose missing rows are NaN, which no import accepts. */
+    PARTIAL(Replication.IRREPLACEABLE),
     LABELS(Replication.IRREPLACEABLE),
     /** The tree nodes, codes and ids of a shard. */
     INDEX(Replication.RECOMPUTABLE),

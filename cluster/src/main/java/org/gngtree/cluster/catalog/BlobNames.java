@@ -23,6 +23,20 @@ public final class BlobNames {
         return getName(importId, BlobKind.LABELS, chunkIndex, contentHash);
     }
 
+    /** Returns the name of the partial file of {@code chunkName} whose rows have the row checksum {@code contentHash}. */
+    public static String getPartialName(String chunkName, long contentHash) {
+        return getPartialPrefix(chunkName) + Long.toHexString(contentHash);
+    }
+
+    static String getPartialPrefix(String chunkName) {
+        return getSiblingName(chunkName, BlobKind.PARTIAL) + "-";
+    }
+
+    /** Returns the name of the chunk whose surviving rows the file {@code partialName} holds. */
+    public static String getCompleteName(String partialName) {
+        return getSiblingName(partialName.substring(0, partialName.lastIndexOf('-')), BlobKind.CHUNK);
+    }
+
     static String getName(long ownerId, BlobKind kind, int index, long contentHash) {
         return getPrefix(ownerId, kind, index) + "-" + Long.toHexString(contentHash);
     }

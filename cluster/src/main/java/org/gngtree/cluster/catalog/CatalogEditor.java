@@ -193,6 +193,11 @@ public final class CatalogEditor {
 
     void removeBlob(String name) {
         blobs = blobs.minus(name);
+        removePartialChunk(name);
+    }
+
+    void removePartialChunk(String chunkName) {
+        PartialChunks.findBlob(base, chunkName).ifPresent(partial -> blobs = blobs.minus(partial.name()));
     }
 
     private void removeFileBlobs(InputFile file) {

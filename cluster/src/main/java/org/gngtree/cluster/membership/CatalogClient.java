@@ -84,11 +84,6 @@ public final class CatalogClient {
         return isSynchronized;
     }
 
-    /** Returns whether a leader has recently answered this node. */
-    public boolean hasLeaderContact() {
-        return hasLeaderContact(LEADER_SEARCH_TIMEOUT);
-    }
-
     /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
     boolean hasLeaderContact(Duration maxDelay) {
         return isSynchronized

@@ -12,6 +12,7 @@ import java.util.Set;
  * @param reconciledRevision the catalog revision against which the node last compared its files
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
  * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
+ * @param unreleasedFileCount the files beside its replicas, such as row files, that may hold the last copy of a row
  */
 public record Heartbeat(
         String node,
@@ -19,7 +20,8 @@ public record Heartbeat(
         long volumeId,
         long reconciledRevision,
         Set<String> missingBlobs,
-        Set<String> unlistedBlobs) {
+        Set<String> unlistedBlobs,
+        int unreleasedFileCount) {
     public static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
 
     /** Limits the leader to about 330 heartbeats per second. See journal/control-plane-scale.md. */

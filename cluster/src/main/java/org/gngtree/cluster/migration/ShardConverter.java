@@ -3,13 +3,10 @@ package org.gngtree.cluster.migration;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.gngtree.api.ApiException;
-import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.build.publish.RowFilePlan;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -67,10 +64,6 @@ public final class ShardConverter {
         Blob shard = catalog.requireBlob(request.shardName());
         Blob index = TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> writeFiles(catalog, shard.name()))
                 .withReplicas(List.of(node.getName()));
-        String rowsName = BlobNames.getSiblingName(shard.name(), BlobKind.ROWS);
-        if (request.requiresRowFile() && !store.isIntact(rowsName)) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, node.getName() + " cannot store " + rowsName);
-        }
         List<String> replicas = Stream.concat(Stream.of(node.getName()), shard.replicas().stream())
                 .distinct()
                 .toList();
@@ -106,6 +99,6 @@ public final class ShardConverter {
         }
     }
 
-    /** Names a shard of the catalog at {@code revision}. With {@code requiresRowFile}, a failure to store the rows fails the call. */
-    record Request(String shardName, long revision, boolean requiresRowFile) {}
+    /** Names a shard of the catalog at {@code revision}. */
+    record Request(String shardName, long revision) {}
 }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -18,10 +17,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ReplaceShard;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.migration.InputChecker.InputState;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.storage.BlobTransfer;
-import org.gngtree.cluster.storage.ReplicaHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,37 +31,20 @@ public final class ShardMigration {
 
     private final NodeContext node;
     private final Leadership leadership;
-    private final InputChecker inputChecker;
     private final Set<String> busyWorkers = ConcurrentHashMap.newKeySet();
     private final Set<String> runningShardNames = ConcurrentHashMap.newKeySet();
 
-    public ShardMigration(NodeContext node, Leadership leadership, BlobTransfer transfer) {
+    public ShardMigration(NodeContext node, Leadership leadership) {
         this.node = node;
         this.leadership = leadership;
-        this.inputChecker = new InputChecker(node, leadership, transfer);
     }
 
     /** Makes each idle worker go through its shards. It skips those that another replica has taken. */
     public void startConversions() {
-        ReplicaHealth health = new ReplicaHealth(leadership);
-        Map<String, List<String>> namesByWorker = listShardsByWorker(health.getCatalog());
-        Map<Long, InputState> inputStates = inputChecker.checkInputs(
-                health,
-                namesByWorker.values().stream()
-                        .flatMap(List::stream)
-                        .map(BlobNames::getOwnerId)
-                        .distinct()
-                        .toList());
-        Function<String, InputState> findInputState =
-                name -> inputStates.getOrDefault(BlobNames.getOwnerId(name), InputState.UNKNOWN);
-        namesByWorker.forEach((worker, shardNames) -> {
-            List<Conversion> conversions = shardNames.stream()
-                    .filter(name -> findInputState.apply(name) != InputState.UNKNOWN)
-                    .map(name -> new Conversion(name, findInputState.apply(name) == InputState.LOST))
-                    .toList();
+        listShardsByWorker(leadership.getCatalog()).forEach((worker, shardNames) -> {
             if (busyWorkers.add(worker)) {
                 node.scheduler().startThread(() -> {
-                    Tasks.tryAction("Converting shards", () -> convertShards(worker, conversions));
+                    Tasks.tryAction("Converting shards", () -> convertShards(worker, shardNames));
                     busyWorkers.remove(worker);
                 });
             }
@@ -88,13 +67,10 @@ public final class ShardMigration {
         return namesByWorker;
     }
 
-    private void convertShards(String worker, List<Conversion> conversions) {
+    private void convertShards(String worker, List<String> shardNames) {
         int slotCount = leadership.getCatalog().requireMember(worker).taskSlotCount();
         List<String> failures =
-                node
-                        .tasks()
-                        .mapParallel(conversions, slotCount, conversion -> tryConvertShard(worker, conversion))
-                        .stream()
+                node.tasks().mapParallel(shardNames, slotCount, name -> tryConvertShard(worker, name)).stream()
                         .flatMap(Optional::stream)
                         .toList();
         if (!failures.isEmpty()) {
@@ -109,20 +85,14 @@ public final class ShardMigration {
     }
 
     /** Returns the reason if the conversion was started and failed. */
-    private Optional<String> tryConvertShard(String worker, Conversion conversion) {
-        String shardName = conversion.shardName;
+    private Optional<String> tryConvertShard(String worker, String shardName) {
         if (!leadership.isCurrent() || leadership.hasHeartbeatTimedOut(worker) || !runningShardNames.add(shardName)) {
             return Optional.empty();
         }
         try {
             Catalog catalog = leadership.getCatalog();
             if (catalog.blobs().containsKey(shardName) && reportsFile(worker, shardName)) {
-                var request = new ShardConverter.Request(shardName, catalog.revision(), conversion.hasLostInput);
-                for (String replica : catalog.requireBlob(shardName).replicas()) {
-                    if (conversion.hasLostInput && !replica.equals(worker)) {
-                        ShardConverter.requestConversion(node, replica, request);
-                    }
-                }
+                var request = new ShardConverter.Request(shardName, catalog.revision());
                 leadership.commitCommand(new ReplaceShard(ShardConverter.requestConversion(node, worker, request)));
             }
             return Optional.empty();
@@ -139,7 +109,4 @@ public final class ShardMigration {
                 .filter(heartbeat -> !heartbeat.missingBlobs().contains(name))
                 .isPresent();
     }
-
-    /** With {@code hasLostInput} the shard files are the only copies of some rows, so every replica gets a row file. */
-    private record Conversion(String shardName, boolean hasLostInput) {}
 }

@@ -97,7 +97,10 @@ public final class ClusterInspector {
                 heartbeat.isPresent(),
                 isPending,
                 member.draining(),
-                blobCounts.getOrDefault(descriptor.name(), 0),
+                blobCounts.getOrDefault(descriptor.name(), 0)
+                        + (member.draining()
+                                ? heartbeat.map(Heartbeat::unreleasedFileCount).orElse(0)
+                                : 0),
                 heartbeat.map(Heartbeat::usableDiskBytes).orElse(0L),
                 node.rpc().findRelease(descriptor.address()).orElse(null));
     }

@@ -27,6 +27,8 @@ import org.gngtree.cluster.query.cache.ShardRoles;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.query.receiver.QueryService;
 import org.gngtree.cluster.query.worker.SearchService;
+import org.gngtree.cluster.repair.ChunkRestorer;
+import org.gngtree.cluster.repair.SurvivingRows;
 import org.gngtree.cluster.rows.RowServices;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
@@ -86,6 +88,8 @@ public final class ClusterNode {
         LabelStore labelStore = new LabelStore(node, store, replicator);
         labelStore.registerHandlers();
         new ShardConverter(node, store, transfer, manifests).registerHandlers();
+        new SurvivingRows(node, store, transfer, shards).registerHandlers();
+        new ChunkRestorer(node, store).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
         queryCounters = new QueryCounters(self.name());

@@ -21,12 +21,14 @@ import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
+import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.schedule.ScheduleRunner;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.InputCheck;
 import org.gngtree.cluster.storage.RepairPlanner;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +50,7 @@ final class Coordinator {
     private final CatalogStateMachine stateMachine = new CatalogStateMachine();
     private volatile @Nullable Leadership lastLeadership;
     private volatile @Nullable ImportSupervisor importSupervisor;
+    private volatile @Nullable InputRepair inputRepair;
 
     Coordinator(
             NodeContext node,
@@ -84,6 +87,9 @@ final class Coordinator {
                 (_, _) -> Objects.requireNonNull(importSupervisor)
                         .describeImports()
                         .toArray(OpenImport[]::new));
+        registerLeaderHandler(
+                InputCheck.METHOD,
+                (_, request) -> Objects.requireNonNull(inputRepair).checkInput(request));
     }
 
     void start() {
@@ -131,7 +137,9 @@ final class Coordinator {
         LOG.info("{} is the leader in term {}", node.getName(), leaderTerm.getAsLong());
         Leadership leadership = new Leadership(node, log, stateMachine, leaderTerm.getAsLong());
         ImportSupervisor supervisor = new ImportSupervisor(node, leadership, replicator);
+        InputRepair repair = new InputRepair(node, leadership, replicator, transfer);
         importSupervisor = supervisor;
+        inputRepair = repair;
         lastLeadership = leadership;
         Tasks tasks = node.tasks();
         BooleanSupplier isCurrent = leadership::isCurrent;
@@ -154,7 +162,8 @@ final class Coordinator {
                 "Converting shards",
                 isCurrent,
                 MAINTENANCE_INTERVAL,
-                new ShardMigration(node, leadership, transfer)::startConversions);
+                new ShardMigration(node, leadership)::startConversions);
+        tasks.repeatWhile("Repairing input", isCurrent, MAINTENANCE_INTERVAL, repair::runPass);
         tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(
                 "Scheduling builds",
@@ -169,6 +178,6 @@ final class Coordinator {
                     AgeHistory.INTERVAL,
                     () -> leadership.commitCommand(new AgeHistory()));
         });
-        node.scheduler().startThread(new BuildQueue(buildServices, leadership)::runBuilds);
+        node.scheduler().startThread(new BuildQueue(buildServices, leadership, repair)::runBuilds);
     }
 }

@@ -8,6 +8,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Finds the chunks that hold the rows of one build's input, and the workers that store them. Thread-safe. */
@@ -48,9 +49,14 @@ public final class ChunkLocator {
         return ranges;
     }
 
-    /** Returns the replicas of a chunk or label file. The current catalog takes precedence, since a repair may move the file. */
+    /**
+     * Returns the replicas of a label file, a chunk, or the partial file of a lost chunk. The current catalog takes
+     * precedence, since a repair may move the file.
+     */
     public List<String> getReplicas(String blobName) {
-        Blob blob = node.getCatalog().blobs().get(blobName);
+        Catalog current = node.getCatalog();
+        Blob blob =
+                PartialChunks.findBlob(current, blobName).orElse(current.blobs().get(blobName));
         return (blob == null ? catalog.requireBlob(blobName) : blob).replicas();
     }
 

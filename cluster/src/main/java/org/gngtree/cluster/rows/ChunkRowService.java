@@ -10,12 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.SearchQueue;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.shard.ChunkFile;
 
@@ -45,11 +48,13 @@ public final class ChunkRowService {
     private static final int MAX_SLICE_COUNT = 4;
 
     private final NodeContext node;
+    private final BlobStore store;
     private final OpenFiles<ChunkFile> files;
     private final ReplyAdmission admission;
 
-    ChunkRowService(NodeContext node, OpenFiles<ChunkFile> files) {
+    ChunkRowService(NodeContext node, BlobStore store, OpenFiles<ChunkFile> files) {
         this.node = node;
+        this.store = store;
         this.files = files;
         admission = new ReplyAdmission(node.memory(), node.rpc());
     }
@@ -96,9 +101,21 @@ public final class ChunkRowService {
     }
 
     private void visitRows(ChunkRows chunk, ObjIntConsumer<float[]> visitor) {
+        String name = store.isIntact(chunk.blobName)
+                ? chunk.blobName
+                : PartialChunks.findBlob(node.getCatalog(), chunk.blobName)
+                        .map(Blob::name)
+                        .orElse(chunk.blobName);
         try {
-            files.readFile(chunk.blobName, source -> ChunkFile.open(source, chunk.blobName), file -> {
-                file.visitRows(chunk.rows, visitor);
+            files.readFile(name, source -> ChunkFile.open(source, name), file -> {
+                file.visitRows(chunk.rows, (values, index) -> {
+                    if (Float.isNaN(values[0])) {
+                        throw new ApiException(
+                                ErrorCode.UNAVAILABLE,
+                                "row " + chunk.rows[index] + " of " + chunk.blobName + " is lost");
+                    }
+                    visitor.accept(values, index);
+                });
                 return true;
             });
         } catch (IOException error) {

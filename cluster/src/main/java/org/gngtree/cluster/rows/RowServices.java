@@ -26,7 +26,7 @@ public final class RowServices {
         rowFiles = new OpenFiles<>(disk, store);
         recentCatalogs = new RecentCatalogs(node.scheduler());
         inputRows = new InputRows(node, recentCatalogs);
-        new ChunkRowService(node, chunkFiles).registerHandlers();
+        new ChunkRowService(node, store, chunkFiles).registerHandlers();
     }
 
     public InputRows getInputRows() {

@@ -87,10 +87,10 @@ public enum MemoryPool {
 
     /**
      * Returns the use that is admitted even if the total is exhausted. One query can make its receiving node the relay of
-     * every group, and those merges must not refuse each other.
+     * every group, and those merges must not refuse each other. Neither must a search and the measurements that it causes.
      */
     long getUnconditionalBytes() {
-        return this == MERGES ? MIN_LIMIT_BYTES : 0;
+        return this == MERGES || this == QUERY_MESSAGES ? MIN_LIMIT_BYTES : 0;
     }
 
     long computeLimitBytes(long heapBytes) {

@@ -9,23 +9,19 @@ import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.UnsupportedFormatException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The immutable files of one node. A file appears under its name only after its contents are durable.
  *
- * <p>A file that fails a read is no longer listed as intact, but stays on disk until a good copy replaces it.
+ * <p>A file that fails a read is no longer listed as intact, even after a restart, but stays on disk until a good copy replaces it.
  */
 public final class BlobStore {
-    private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
     private static final String TEMPORARY_PREFIX = "tmp-";
     private static final int BUFFER_BYTES = 1 << 20;
 
@@ -48,14 +44,9 @@ public final class BlobStore {
             for (String name : disk.listFiles()) {
                 if (name.startsWith(TEMPORARY_PREFIX)) {
                     disk.deleteFile(name);
-                } else if (BlobNames.isBlobName(name)) {
-                    try {
-                        intactFiles.addFile(name);
-                    } catch (IOException error) {
-                        LOG.warn("File {} is unreadable: {}", name, error.toString());
-                    }
                 }
             }
+            intactFiles.loadFiles();
             // The previous process may have been killed between a rename and its directory sync.
             disk.syncDirectory();
             return true;
@@ -205,15 +196,14 @@ public final class BlobStore {
         }
     }
 
-    /** Records that file {@code name} failed a read, so that it is checked and fetched again. */
+    /** Records that file {@code name} failed a read, so that it is checked and fetched again. Call it from a unit of work. */
     public void markDamaged(String name, String reason) {
         intactFiles.markDamaged(name, intactFiles.getGeneration(name), reason);
     }
 
-    List<String> listBlobFiles() {
-        return scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles).stream()
-                .filter(BlobNames::isBlobName)
-                .toList();
+    /** Returns the names of the files on the disk, including the damaged ones. */
+    public List<String> listBlobFiles() {
+        return scheduler.runWork(Scheduler.WorkClass.DISK, intactFiles::scanDirectory);
     }
 
     void deleteBlob(String name) {

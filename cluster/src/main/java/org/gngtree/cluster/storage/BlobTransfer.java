@@ -61,7 +61,7 @@ public final class BlobTransfer {
             try {
                 return readVerifiedBytes(blob, node.getName());
             } catch (ApiException error) {
-                store.markDamaged(blob.name(), String.valueOf(error.getMessage()));
+                store.checkBlob(blob, Scheduler.WorkClass.DISK);
             }
         }
         return trySources(blob, source -> readVerifiedBytes(blob, source));

@@ -1,13 +1,17 @@
 package org.gngtree.cluster.storage;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
 import org.slf4j.Logger;
@@ -15,10 +19,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The durable files of a {@link BlobStore} that have not failed a read. The leader counts each of them as a replica, so
- * a deleted file must never be listed. The methods that throw {@link IOException} run in a unit of work.
+ * a deleted file must never be listed. The methods that change the list run in a unit of work.
+ *
+ * <p>An empty file {@code damaged-<name>} keeps a damaged file off the list after a restart.
  */
 final class IntactFiles {
     private static final Logger LOG = LoggerFactory.getLogger(IntactFiles.class);
+    private static final String MARKER_PREFIX = "damaged-";
     private static final Entry ABSENT = new Entry(-1, 0);
 
     private final Disk disk;
@@ -55,10 +62,36 @@ final class IntactFiles {
         return changeCount.get();
     }
 
+    /** Lists the files on the disk that are readable and not marked as damaged. */
+    void loadFiles() throws IOException {
+        Set<String> fileNames = new HashSet<>(disk.listFiles());
+        for (String name : scanDirectory()) {
+            try {
+                if (!fileNames.contains(MARKER_PREFIX + name)) {
+                    addFile(name);
+                }
+            } catch (IOException error) {
+                LOG.warn("File {} is unreadable: {}", name, error.toString());
+            }
+        }
+    }
+
+    /** Returns the blob files on the disk, intact or not, and deletes the markers of absent files. */
+    List<String> scanDirectory() throws IOException {
+        SortedSet<String> fileNames = new TreeSet<>(disk.listFiles());
+        for (String name : fileNames.tailSet(MARKER_PREFIX)) {
+            if (name.startsWith(MARKER_PREFIX) && !fileNames.contains(name.substring(MARKER_PREFIX.length()))) {
+                deleteMarker(name);
+            }
+        }
+        return fileNames.stream().filter(BlobNames::isBlobName).toList();
+    }
+
     /** Lists the durable file {@code name}, or throws if it has been deleted since the caller wrote or checked it. */
     void addFile(String name) throws IOException {
         directoryLock.lock();
         try (ByteSource source = disk.openFile(name)) {
+            deleteMarker(MARKER_PREFIX + name);
             entries.put(name, new Entry(source.getSize(), ++lastGeneration));
             changeCount.incrementAndGet();
         } finally {
@@ -79,10 +112,34 @@ final class IntactFiles {
 
     /** Stops listing file {@code name}, unless a file of another {@code generation} has replaced it. */
     void markDamaged(String name, long generation, String reason) {
-        Entry entry = entries.getOrDefault(name, ABSENT);
-        if (entry.generation() == generation && entries.remove(name, entry)) {
-            changeCount.incrementAndGet();
-            LOG.warn("File {} is damaged: {}", name, reason);
+        directoryLock.lock();
+        try {
+            if (getGeneration(name) == generation && entries.remove(name) != null) {
+                LOG.warn("File {} is damaged: {}", name, reason);
+                createMarker(MARKER_PREFIX + name);
+                changeCount.incrementAndGet();
+            }
+        } finally {
+            directoryLock.unlock();
+        }
+    }
+
+    /** Without its marker, the damage is found again by the next read or scrub. */
+    private void createMarker(String markerName) {
+        try {
+            disk.createFile(markerName).close();
+            disk.syncDirectory();
+        } catch (IOException error) {
+            LOG.debug("Creating {} failed: {}", markerName, error.toString());
+        }
+    }
+
+    /** A read-only disk must still serve its intact files, so a failure is ignored. */
+    private void deleteMarker(String markerName) {
+        try {
+            disk.deleteFile(markerName);
+        } catch (IOException error) {
+            LOG.debug("Deleting {} failed: {}", markerName, error.toString());
         }
     }
 

@@ -1,13 +1,10 @@
 package org.gngtree.cluster.storage;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.Leadership;
@@ -19,9 +16,6 @@ import org.gngtree.cluster.membership.Leadership;
  * <p>A worker is added when the viable replicas are too few or lack a zone. A worker is dropped only once all viable replicas
  * have confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
  * the copies on workers that were dropped or removed earlier become replicas again. Repair does not wait for builds.
- *
- * <p>A worker deletes a row file with its index file. While an input chunk has no confirmed replica, the row files may be the last
- * copies of its rows, so the index files of that version lose no replica.
  */
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
@@ -41,14 +35,9 @@ public final class RepairPlanner {
         Placement placement = replicator.getPlacement(catalog);
         RepairTargets targets = new RepairTargets(health, placement);
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
-        Map<Long, Boolean> inputConfirmations = new HashMap<>();
         for (Blob blob : catalog.blobs().values()) {
             List<String> replicas = planReplicas(health, placement, targets, blob);
-            boolean mayDropLastRows = !replicas.containsAll(blob.replicas())
-                    && BlobKind.INDEX.matchesName(blob.name())
-                    && !inputConfirmations.computeIfAbsent(
-                            BlobNames.getOwnerId(blob.name()), buildId -> isInputConfirmed(health, buildId));
-            if (!mayDropLastRows && !replicas.equals(blob.replicas())) {
+            if (!replicas.equals(blob.replicas())) {
                 changes.add(new MemberCommands.ChangeReplicas.Change(blob.name(), blob.replicas(), replicas));
                 if (changes.size() == MAX_CHANGE_COUNT) {
                     break;
@@ -60,13 +49,6 @@ public final class RepairPlanner {
         }
     }
 
-    private static boolean isInputConfirmed(ReplicaHealth health, long buildId) {
-        Catalog catalog = health.getCatalog();
-        return catalog.getInput(buildId).stream()
-                .noneMatch(chunk -> health.listConfirmedReplicas(catalog.requireBlob(chunk.blobName()))
-                        .isEmpty());
-    }
-
     private static List<String> planReplicas(
             ReplicaHealth health, Placement placement, RepairTargets targets, Blob blob) {
         List<String> adopted = health.isReadable(blob) ? List.of() : health.listUnlistedHolders(blob);
@@ -76,7 +58,10 @@ public final class RepairPlanner {
         List<String> confirmed = health.listConfirmedReplicas(blob);
         if (confirmed.isEmpty()
                 && BlobKind.fromName(blob.name()).getReplication() == BlobKind.Replication.IRREPLACEABLE) {
-            return blob.replicas();
+            // A draining worker keeps its damaged copy until the rows in it are stored elsewhere; see GarbageCollector.
+            return health.isLost(blob)
+                    ? blob.replicas().stream().filter(health::acceptsData).toList()
+                    : blob.replicas();
         }
         List<String> viable = new ArrayList<>(blob.replicas());
         viable.removeIf(worker -> !health.isViable(worker, blob));

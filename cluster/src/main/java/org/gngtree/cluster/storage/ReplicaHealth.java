@@ -107,11 +107,11 @@ public final class ReplicaHealth {
         return getState(worker).heartbeat() != null;
     }
 
-    boolean acceptsData(String worker) {
+    public boolean acceptsData(String worker) {
         return getState(worker).acceptsData();
     }
 
-    boolean hasSpaceFor(String worker, Blob blob) {
+    public boolean hasSpaceFor(String worker, Blob blob) {
         Heartbeat heartbeat = getState(worker).heartbeat();
         return heartbeat != null && heartbeat.usableDiskBytes() >= blob.size();
     }

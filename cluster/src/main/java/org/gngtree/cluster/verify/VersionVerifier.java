@@ -29,6 +29,7 @@ import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.ChunkReader;
+import org.gngtree.cluster.storage.InputCheck;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.shard.Manifest;
@@ -89,12 +90,7 @@ public final class VersionVerifier {
 
         List<String> damagedReplicas = new ArrayList<>();
         Map<String, List<String>> usableReplicas = checkReplicas(blobs, damagedReplicas);
-        List<String> problems = new ArrayList<>();
-        usableReplicas.forEach((name, replicas) -> {
-            if (replicas.isEmpty()) {
-                problems.add("file " + name + " has no intact replica");
-            }
-        });
+        List<String> problems = new ArrayList<>(describeLostFiles(catalog, usableReplicas));
         if (problems.isEmpty()) {
             Function<String, List<String>> replicaFunction =
                     name -> node.peers().orderByHealth(usableReplicas.getOrDefault(name, List.of()));
@@ -160,6 +156,25 @@ public final class VersionVerifier {
             }
         });
         return usableReplicas;
+    }
+
+    /** Has the leader restore the lost chunks first, so that the descriptions name the ids that remain missing. */
+    private List<String> describeLostFiles(Catalog catalog, Map<String, List<String>> usableReplicas) {
+        List<String> lostNames = usableReplicas.entrySet().stream()
+                .filter(entry -> entry.getValue().isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+        List<String> chunkNames =
+                lostNames.stream().filter(BlobKind.CHUNK::matchesName).toList();
+        Map<String, String> missingRows = chunkNames.isEmpty()
+                ? Map.of()
+                : node.catalogClient()
+                        .callLeader(InputCheck.METHOD, new InputCheck(node.getName(), chunkNames))
+                        .missingRows();
+        return lostNames.stream()
+                .map(name -> "file " + name + " has no intact replica"
+                        + (missingRows.containsKey(name) ? ", and " + missingRows.get(name) : ""))
+                .toList();
     }
 
     private InputChecksum sumInput(List<Chunk> input, int dimension, Function<String, List<String>> replicaFunction) {

@@ -84,7 +84,7 @@ class FailureDetectorTest {
             nanoTime += Duration.ofSeconds(1).toNanos();
             MEMBERS.subList(0, senderCount)
                     .forEach(name ->
-                            detector.recordHeartbeat(new Heartbeat(name, 0, 0, 0, Set.of(), Set.of()), nanoTime));
+                            detector.recordHeartbeat(new Heartbeat(name, 0, 0, 0, Set.of(), Set.of(), 0), nanoTime));
             detector.checkTimeouts(MEMBERS, nanoTime);
         }
     }

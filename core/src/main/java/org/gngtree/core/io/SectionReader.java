@@ -21,11 +21,20 @@ public final class SectionReader {
 
     /** Checks that the file starts with {@code expectedHeader}. */
     public SectionReader(ByteSource source, FileHeader expectedHeader) throws IOException {
+        this(source, expectedHeader, source.getSize());
         expectedHeader.checkFile(source);
+    }
+
+    private SectionReader(ByteSource source, FileHeader header, long fileSize) {
         this.source = source;
-        this.fileSize = source.getSize();
-        this.salt = expectedHeader.computeSalt();
-        this.position = expectedHeader.toBytes().length;
+        this.fileSize = fileSize;
+        this.salt = header.computeSalt();
+        this.position = header.toBytes().length;
+    }
+
+    /** Checks neither the header nor the size of the file. The salt still rejects the sections of another file. */
+    public static SectionReader openDamaged(ByteSource source, FileHeader header) {
+        return new SectionReader(source, header, Long.MAX_VALUE);
     }
 
     /** Reads {@code length} bytes at {@code position} to the start of {@code destination}, without verification. */
@@ -58,7 +67,7 @@ public final class SectionReader {
     /** Returns the verified payload of the file's last frame. Call this before {@link #extendSalt}. */
     public byte[] readFooter(int payloadSize) throws IOException {
         long resumePosition = position;
-        skipBytes((long) SectionWriter.FRAME_PREFIX_SIZE + payloadSize + Integer.BYTES);
+        skipFrame(payloadSize);
         long footerPosition = fileSize - (position - resumePosition);
         position = footerPosition;
         byte[] payload = readFrame();
@@ -80,8 +89,13 @@ public final class SectionReader {
         if (size < 0 || size != ~prefix.getInt(Integer.BYTES)) {
             throw new CorruptDataException("frame at position " + position + " has a damaged size field");
         }
-        skipBytes((long) SectionWriter.FRAME_PREFIX_SIZE + size + Integer.BYTES);
+        skipFrame(size);
         return size;
+    }
+
+    /** Skips a frame of a known size without reading it. */
+    public void skipFrame(int payloadSize) throws CorruptDataException {
+        skipBytes((long) SectionWriter.FRAME_PREFIX_SIZE + payloadSize + Integer.BYTES);
     }
 
     /** Skips a record section and returns its layout, for use with a {@link RecordReader}. */

@@ -68,6 +68,16 @@ public final class ShardFileReader {
      */
     public static List<Subtree> readSubtrees(ByteSource source, String instanceId, ShardSummary expected)
             throws IOException {
+        List<Subtree> subtrees = readSubtrees(source, instanceId);
+        if (!expected.hasSubtreeHashes(
+                subtrees.stream().map(subtree -> subtree.root().hash()).toList())) {
+            throw new CorruptDataException("the hashes of the file's subtrees differ from the manifest's");
+        }
+        return subtrees;
+    }
+
+    /** Reads a shard without its manifest, so that only the checksums of the file are verified. */
+    public static List<Subtree> readSubtrees(ByteSource source, String instanceId) throws IOException {
         SectionReader reader = new SectionReader(source, new FileHeader(FORMAT_NAME, VERSION_PACKED_ROWS, instanceId));
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
@@ -76,10 +86,6 @@ public final class ShardFileReader {
         while (recordSectionSizes.hasRemaining()) {
             ShardFileReader subtree = new ShardFileReader(source, reader, dimension, recordSectionSizes.getLong());
             subtrees.add(new Subtree(subtree.readNode(), subtree.rows));
-        }
-        if (!expected.hasSubtreeHashes(
-                subtrees.stream().map(subtree -> subtree.root().hash()).toList())) {
-            throw new CorruptDataException("the hashes of the file's subtrees differ from the manifest's");
         }
         return subtrees;
     }

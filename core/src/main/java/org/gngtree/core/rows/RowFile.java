@@ -44,6 +44,20 @@ public final class RowFile implements RowReader, Closeable {
      */
     public static RowFile open(ByteSource source, String instanceId, ShardSummary expected) throws IOException {
         SectionReader reader = new SectionReader(source, RowFileWriter.createHeader(instanceId));
+        RowFile file = locateSections(source, reader, expected);
+        reader.readFrame();
+        reader.checkEndOfFile();
+        return file;
+    }
+
+    /** Opens a row file without any check, so that its intact blocks can be read. */
+    public static RowFile openDamaged(ByteSource source, String instanceId, ShardSummary expected) throws IOException {
+        return locateSections(
+                source, SectionReader.openDamaged(source, RowFileWriter.createHeader(instanceId)), expected);
+    }
+
+    private static RowFile locateSections(ByteSource source, SectionReader reader, ShardSummary expected)
+            throws IOException {
         List<SubtreeSummary> subtrees = expected.decodeSubtrees();
         BlockLayout[] sections = new BlockLayout[subtrees.size()];
         int[] firstRows = new int[sections.length + 1];
@@ -53,8 +67,6 @@ public final class RowFile implements RowReader, Closeable {
             sections[index] = reader.skipRecords(RowFileWriter.getRecordSize(subtree), subtree.rowCount());
             firstRows[index + 1] = firstRows[index] + subtree.rowCount();
         }
-        reader.readFrame();
-        reader.checkEndOfFile();
         return new RowFile(source, sections, firstRows);
     }
 
@@ -86,6 +98,14 @@ public final class RowFile implements RowReader, Closeable {
             Arrays.setAll(records, index -> rowIndexes[start + index] - firstRows[section]);
             reader.visitRows(
                     source, sections[section], records, (values, index) -> visitor.visitRow(start + index, values));
+        }
+    }
+
+    /** Reads all rows, and throws {@link CorruptDataException} if one fails its checksum. */
+    public void checkRows() throws IOException {
+        RecordReader reader = new RecordReader();
+        for (BlockLayout section : sections) {
+            reader.visitRows(source, section, RowGroups.createRange(0, section.recordCount()), (_, _) -> {});
         }
     }
 

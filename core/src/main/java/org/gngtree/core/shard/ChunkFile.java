@@ -65,6 +65,14 @@ public final class ChunkFile implements Closeable {
         return new ChunkFile(source, dimension, layout);
     }
 
+    /** Opens a file of a known shape without any check, so that its intact blocks can be read. */
+    public static ChunkFile openDamaged(ByteSource source, String instanceId, int dimension, int rowCount)
+            throws IOException {
+        SectionReader reader = SectionReader.openDamaged(source, createHeader(instanceId));
+        reader.skipFrame(2 * Integer.BYTES);
+        return new ChunkFile(source, dimension, reader.skipRecords(dimension * Float.BYTES, rowCount));
+    }
+
     public int getDimension() {
         return dimension;
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -58,12 +59,13 @@ public final class FileMonitor implements ClusterListener {
             }
         }
         for (SimulatedNode node : cluster.getNodes()) {
-            for (String name : node.getMachine().getDisk().getFiles().keySet()) {
+            Set<String> fileNames = node.getMachine().getDisk().getFiles().keySet();
+            for (String name : fileNames) {
                 Blob blob = catalog.blobs()
                         .get(BlobKind.ROWS.matchesName(name) ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
                 // Every node may keep the manifests of the retained versions.
                 boolean isExpected = blob == null
-                        ? HistoryMarker.isMarkerName(name)
+                        ? HistoryMarker.isMarkerName(name) || isDamageMarker(name, fileNames)
                         : blob.replicas().contains(node.getName()) || BlobKind.MANIFEST.matchesName(name);
                 if (!isExpected) {
                     return name + " on " + node.getName() + " is garbage";
@@ -71,6 +73,10 @@ public final class FileMonitor implements ClusterListener {
             }
         }
         return null;
+    }
+
+    private static boolean isDamageMarker(String name, Set<String> fileNames) {
+        return name.startsWith("damaged-") && fileNames.contains(name.substring(name.indexOf('-') + 1));
     }
 
     private void checkDeletion(SimulatedNode node, String fileName, SimulatedFile file) {

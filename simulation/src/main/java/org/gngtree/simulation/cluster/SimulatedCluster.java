@@ -9,12 +9,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogStateMachine;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -135,6 +138,20 @@ public final class SimulatedCluster {
                 .filter(Member::acceptsData)
                 .count();
         return Math.clamp(Math.max(workerCount, shape.workerCount()), 1, 3);
+    }
+
+    public boolean hasIntactFile(String nodeName, String fileName) {
+        return getNode(nodeName).getMachine().getDisk().hasIntactFile(fileName);
+    }
+
+    /** Returns whether each shard of {@code version} has a replica with an intact index file and row file. */
+    public boolean hasAllRowFiles(Version version) {
+        Catalog catalog = getCommittedCatalog();
+        BuildKey build = catalog.getBuildKey(version.buildId());
+        return IntStream.range(0, version.shardCount())
+                .allMatch(shard -> catalog.requireBlob(build.getIndexName(shard)).replicas().stream()
+                        .anyMatch(replica -> hasIntactFile(replica, build.getIndexName(shard))
+                                && hasIntactFile(replica, build.getRowsName(shard))));
     }
 
     public void addListener(ClusterListener listener) {

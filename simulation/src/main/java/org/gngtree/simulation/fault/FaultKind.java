@@ -25,6 +25,8 @@ public enum FaultKind {
     OLD_DISK,
     /** Every replica of one shard of a retained version is damaged or deleted. */
     SHARD_LOSS,
+    /** Every replica of one input chunk whose rows are all in row files is damaged or deleted. */
+    CHUNK_LOSS,
     ADD_WORKER,
     DRAIN_WORKER,
     /** A worker and its disk are gone for good; the operator removes it and starts a new one. */

@@ -18,6 +18,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
@@ -83,6 +84,7 @@ public final class Faults {
                     case EMPTY_DISK -> restoreDisk(node, Collections.emptySortedMap());
                     case OLD_DISK -> restoreDisk(node, backups.get(node.getName()));
                     case SHARD_LOSS -> destroyShard();
+                    case CHUNK_LOSS -> destroyChunk();
                     case ADD_WORKER -> {
                         cluster.addWorker(node.getDescriptor().zone());
                         yield Faults::skipRecovery;
@@ -203,11 +205,48 @@ public final class Faults {
         List<String> shardNames = cluster.getCommittedCatalog().blobs().keySet().stream()
                 .filter(BlobKind.INDEX::matchesName)
                 .toList();
-        if (shardNames.isEmpty()) {
+        if (shardNames.isEmpty() || guard.hasLostChunk()) {
             return null;
         }
         destroyAllReplicas(random.drawElement(shardNames), file -> file.damageContents(random));
         return Faults::skipRecovery;
+    }
+
+    private @Nullable Runnable destroyChunk() {
+        List<String> chunkNames = guard.listRestorableChunks();
+        if (chunkNames.isEmpty()) {
+            return null;
+        }
+        String name = random.drawElement(chunkNames);
+        guard.recordChunkLoss(name);
+        destroyAllReplicas(name, file -> file.damageContents(random));
+        cluster.getTrace().incrementCounter("destroyed chunks");
+        return Faults::skipRecovery;
+    }
+
+    /** Empties all row files, and from now on each new one. */
+    public void destroyRowFiles() {
+        ClusterListener destroyer = new ClusterListener() {
+            @Override
+            public void observeDiskOperation(
+                    SimulatedNode node,
+                    SimulatedDisk.Operation operation,
+                    String fileName,
+                    @Nullable SimulatedFile file) {
+                if (file != null && operation == SimulatedDisk.Operation.RENAME) {
+                    truncateRowFile(fileName, file);
+                }
+            }
+        };
+        cluster.addListener(destroyer);
+        cluster.getNodes()
+                .forEach(node -> node.getMachine().getDisk().getFiles().forEach(Faults::truncateRowFile));
+    }
+
+    private static void truncateRowFile(String name, SimulatedFile file) {
+        if (BlobKind.ROWS.matchesName(name)) {
+            file.truncateContents(0);
+        }
     }
 
     /** Truncates or deletes every replica of a file. Damage to single blocks could leave each row readable somewhere. */

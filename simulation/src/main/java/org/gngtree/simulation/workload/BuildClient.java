@@ -31,6 +31,24 @@ public final class BuildClient {
 
     /** Submits a build with random parameters and returns its id. */
     public long submitBuild(DatasetHistory dataset) {
+        return submitBuild(dataset, drawRequest(List.of(ExecutionPlan.RowFiles.values())));
+    }
+
+    /** Submits {@code request} and returns the id of the build. */
+    public long submitBuild(DatasetHistory dataset, BuildRequest request) {
+        String key = "build-" + keyCount++;
+        long minRowCount = dataset.getAcknowledgedRowCount();
+        BuildStatus status = client.callWithRetries(key, api -> api.submitBuild(dataset.getName(), request, key));
+        history.recordSubmission(dataset, request, minRowCount, status);
+        return status.id();
+    }
+
+    /** Like {@link #submitBuild(DatasetHistory)}, with a plan that writes row files. */
+    public long submitBuildWithRowFiles(DatasetHistory dataset) {
+        return submitBuild(dataset, drawRequest(List.of(ExecutionPlan.RowFiles.ON_BUILDER)));
+    }
+
+    private BuildRequest drawRequest(List<ExecutionPlan.RowFiles> rowFilePlans) {
         Integer partitionCount = random.nextBoolean() ? null : (int) random.drawLogUniform(1, 64);
         // Each shard costs one call per worker, and no shard limit is below the leaf size, so large leaves bound the
         // run time.
@@ -42,17 +60,8 @@ public final class BuildClient {
                         training,
                         random.drawElement(List.of(ExecutionPlan.Shuffle.values())),
                         random.drawElement(List.of(ExecutionPlan.Replication.values())),
-                        random.drawElement(List.of(ExecutionPlan.RowFiles.values())));
-        return submitBuild(dataset, new BuildRequest(random.nextLong(), partitionCount, leafSize, plan));
-    }
-
-    /** Submits {@code request} and returns the id of the build. */
-    public long submitBuild(DatasetHistory dataset, BuildRequest request) {
-        String key = "build-" + keyCount++;
-        long minRowCount = dataset.getAcknowledgedRowCount();
-        BuildStatus status = client.callWithRetries(key, api -> api.submitBuild(dataset.getName(), request, key));
-        history.recordSubmission(dataset, request, minRowCount, status);
-        return status.id();
+                        random.drawElement(rowFilePlans));
+        return new BuildRequest(random.nextLong(), partitionCount, leafSize, plan);
     }
 
     public BuildStatus getStatus(long buildId) {

@@ -54,7 +54,9 @@ public final class DatasetClient {
                         () -> report + " does not describe " + version));
         // Only the loss of all replicas of a file may make a version invalid, until it is rebuilt.
         result.ifPresent(report -> trace.require(
-                report.problems().stream().allMatch(problem -> problem.endsWith("has no intact replica")),
+                report.problems().stream()
+                        .allMatch(problem ->
+                                problem.matches("file \\S+ has no intact replica(, and .* rows are missing.*)?")),
                 "verify",
                 report::toString));
         return result;

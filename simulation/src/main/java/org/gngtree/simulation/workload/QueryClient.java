@@ -1,6 +1,7 @@
 package org.gngtree.simulation.workload;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -60,6 +61,11 @@ public final class QueryClient {
     /** Returns a query whose answer has the distance of every row, so that it needs all full rows. */
     public QueryRequest createFullRadiusQuery() {
         return QueryRequest.createRadius(new float[dataset.getDimension()], Double.MAX_VALUE);
+    }
+
+    /** Returns both queries that match every row: the one that the index files answer, and the one that reads all rows. */
+    public List<QueryRequest> createFullQueries() {
+        return List.of(createFullQuery(), createFullRadiusQuery());
     }
 
     /** Sends a query with random version constraints to a random node, and accepts any justified error. */

@@ -1,0 +1,29 @@
+package org.gngtree.cluster.repair;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.storage.ReplicaHealth;
+
+/** A chunk with rows of {@code dimension} values, which has no intact replica at the catalog {@code revision}. */
+record LostChunk(long revision, Chunk chunk, int dimension) {
+    /** Returns the chunks of all datasets of which every replica is confirmed gone, by name. */
+    static SortedMap<String, LostChunk> listChunks(ReplicaHealth health) {
+        Catalog catalog = health.getCatalog();
+        SortedMap<String, LostChunk> chunks = new TreeMap<>();
+        for (Dataset dataset : catalog.datasets().values()) {
+            dataset.input().files().stream()
+                    .flatMap(file -> file.chunks().stream())
+                    .filter(chunk -> health.isLost(catalog.requireBlob(chunk.blobName())))
+                    .forEach(chunk -> chunks.put(
+                            chunk.blobName(), new LostChunk(catalog.revision(), chunk, dataset.dimension())));
+        }
+        return chunks;
+    }
+
+    boolean containsId(long id) {
+        return id >= chunk.firstId() && id < chunk.firstId() + chunk.rowCount();
+    }
+}

@@ -1,0 +1,204 @@
+package org.gngtree.cluster.repair;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.gngtree.cluster.build.workspace.TaskSlots;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.RowOrigin;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.cache.ShardCache;
+import org.gngtree.cluster.rpc.Codec;
+import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.migration.ShardFileReader;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.shard.ChunkFile;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Subtree;
+
+/**
+ * Serves the rows of a lost chunk that this worker has in other files: damaged replicas, partial chunks, row files with the
+ * ids of their index files, and shard files of release 0.1.0. The catalog need not list those files. A block that fails its
+ * checksum is skipped; any other error fails the call, so that the file is kept and read again.
+ */
+public final class SurvivingRows {
+    /** Bounds the time for which a hung disk delays a repair. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    static final RpcMethod<LostChunk, FileList> LIST =
+            RpcMethod.define("repair.list", RpcMethod.Purpose.CONTROL, TIMEOUT, LostChunk.class, FileList.class);
+
+    /** The reply has the int32 start row of the next page, or {@link #END_OF_FILE}, and a {@link RowBlock}. */
+    static final RpcMethod<PageRequest, ByteBuffer> READ = new RpcMethod<>(
+            "repair.read", RpcMethod.Purpose.REPLICATION, TIMEOUT, Codec.createCbor(PageRequest.class), Codec.BULK);
+
+    static final int END_OF_FILE = -1;
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final BlobTransfer transfer;
+    private final ShardCache shards;
+
+    public SurvivingRows(NodeContext node, BlobStore store, BlobTransfer transfer, ShardCache shards) {
+        this.node = node;
+        this.store = store;
+        this.transfer = transfer;
+        this.shards = shards;
+    }
+
+    public void registerHandlers() {
+        node.rpc().registerHandler(LIST, this::listFiles);
+        node.rpc()
+                .registerHandler(
+                        READ,
+                        request -> TaskSlots.runInSlot(
+                                node,
+                                MemoryPool.BUILD_TASKS,
+                                () -> node.rpc().produceBulkReply(readPage(request)::encodeReply)));
+    }
+
+    private FileList listFiles(LostChunk lost) {
+        Catalog catalog = node.catalogClient().awaitRevision(lost.revision());
+        return new FileList(store.listBlobFiles().stream()
+                .filter(name -> {
+                    RowOrigin origin = RowOrigin.fromFileName(catalog, name);
+                    return !(origin instanceof RowOrigin.UnknownBuild)
+                            && origin.listInputNames(catalog)
+                                    .contains(lost.chunk().blobName());
+                })
+                .toList());
+    }
+
+    private Page readPage(PageRequest request) {
+        String name = request.fileName;
+        Page page = new Page(request, node.settings().transferBytes());
+        if (BlobKind.ROWS.matchesName(name)) {
+            ShardSummary summary = selectIndexedRows(BlobNames.getSiblingName(name, BlobKind.INDEX), page);
+            return store.readBlob(
+                    name,
+                    Scheduler.WorkClass.BACKGROUND,
+                    source -> page.readSelectedRows(RowFile.openDamaged(source, name, summary)::visitRows));
+        }
+        return store.readBlob(
+                name,
+                Scheduler.WorkClass.BACKGROUND,
+                BlobKind.SHARD.matchesName(name) ? page::readShardFile : page::readChunkFile);
+    }
+
+    /** A worker that is no longer a replica of the index file does not otherwise repair its copy. */
+    private ShardSummary selectIndexedRows(String indexName, Page page) {
+        Blob blob = node.getCatalog().blobs().get(indexName);
+        if (blob != null && !store.hasBlob(blob)) {
+            Tasks.tryAction("Fetching " + indexName, () -> transfer.fetchBlob(blob));
+        }
+        return shards.useShard(
+                indexName,
+                index -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+                    page.selectRows(index.getRowCount(), index::getId);
+                    return index.getSummary();
+                }));
+    }
+
+    record FileList(List<String> names) {}
+
+    /** Asks for the rows of a chunk from row index {@code startRow} of the file on. */
+    record PageRequest(LostChunk lost, String fileName, int startRow) {}
+
+    @FunctionalInterface
+    private interface IndexedRows {
+        void visitRows(int[] rowIndexes, RowFile.RowVisitor visitor) throws IOException;
+    }
+
+    /** One reply. Each read method fills it from a file of one format, and returns it. */
+    private static final class Page {
+        private final PageRequest request;
+        private final LostChunk lost;
+        private final int maxRowCount;
+        private final RowBlock rows;
+        private int[] selectedRows = {};
+        private long[] selectedIds = {};
+        private int nextRow = END_OF_FILE;
+
+        Page(PageRequest request, int maxBytes) {
+            this.request = request;
+            lost = request.lost;
+            maxRowCount = Math.max(1, maxBytes / (lost.dimension() * Float.BYTES + Long.BYTES));
+            rows = new RowBlock(lost.dimension(), 0);
+        }
+
+        Page readChunkFile(ByteSource source) throws IOException {
+            Chunk chunk = lost.chunk();
+            ChunkFile file = ChunkFile.openDamaged(source, request.fileName, lost.dimension(), chunk.rowCount());
+            selectRows(chunk.rowCount(), row -> chunk.firstId() + row);
+            return readSelectedRows((rowIndexes, visitor) ->
+                    file.visitRows(rowIndexes, (values, index) -> visitor.visitRow(index, values)));
+        }
+
+        /** A shard file can only be decoded as a whole, so it yields one page of any size. */
+        Page readShardFile(ByteSource source) throws IOException {
+            for (Subtree subtree : ShardFileReader.readSubtrees(source, request.fileName)) {
+                IntStream.range(0, subtree.rows().getRowCount())
+                        .filter(row -> lost.containsId(subtree.rows().getIds()[row]))
+                        .forEach(row -> rows.addRow(subtree.rows(), row));
+            }
+            return this;
+        }
+
+        ByteBuffer encodeReply() {
+            ByteBuffer reply =
+                    Codec.allocateBulk(Integer.BYTES + rows.getSerializedSize()).putInt(nextRow);
+            rows.writeTo(reply);
+            return reply.flip();
+        }
+
+        /** Selects the next rows of the file whose ids belong to the chunk. */
+        void selectRows(int fileRowCount, IntToLongFunction idFunction) {
+            selectedRows = IntStream.range(request.startRow, fileRowCount)
+                    .filter(row -> lost.containsId(idFunction.applyAsLong(row)))
+                    .limit(maxRowCount)
+                    .toArray();
+            selectedIds = Arrays.stream(selectedRows).mapToLong(idFunction).toArray();
+            nextRow = selectedRows.length == maxRowCount ? selectedRows[maxRowCount - 1] + 1 : END_OF_FILE;
+        }
+
+        Page readSelectedRows(IndexedRows source) throws IOException {
+            if (!tryAddRows(source, 0, selectedRows.length)) {
+                rows.clear();
+                for (int index = 0; index < selectedRows.length; index++) {
+                    tryAddRows(source, index, index + 1);
+                }
+            }
+            return this;
+        }
+
+        /** Adds the selected rows from {@code start} to before {@code end}. Returns false at the first corrupt block. */
+        private boolean tryAddRows(IndexedRows source, int start, int end) throws IOException {
+            try {
+                source.visitRows(Arrays.copyOfRange(selectedRows, start, end), (index, values) -> {
+                    if (!Float.isNaN(values[0])) {
+                        rows.addRow(selectedIds[start + index], values, 0);
+                    }
+                });
+                return true;
+            } catch (CorruptDataException error) {
+                return false;
+            }
+        }
+    }
+}

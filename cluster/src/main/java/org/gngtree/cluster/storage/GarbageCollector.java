@@ -1,0 +1,187 @@
+package org.gngtree.cluster.storage;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Import;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.RowOrigin;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Backoff;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the files of this node that the catalog no longer needs. No other code deletes a blob. Used by one thread.
+ *
+ * <p>A file that duplicates listed input is the last copy of its rows if the replicas of that input are damaged, which
+ * nobody may know yet. It is therefore deleted only after an {@link InputCheck} that began when the deletion was due has
+ * released it. A draining worker has its files checked at once as well, because the operator erases it when none is left.
+ */
+final class GarbageCollector {
+    /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
+    private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
+
+    private static final Duration MAX_CHECK_DELAY = Duration.ofMinutes(2);
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private Map<String, Garbage> garbage = Map.of();
+    private @Nullable RunningCheck runningCheck;
+    private int unreleasedFileCount;
+
+    GarbageCollector(NodeContext node, BlobStore store) {
+        this.node = node;
+        this.store = store;
+    }
+
+    /** Returns whether a file awaits its deletion. */
+    boolean hasGarbage() {
+        return !garbage.isEmpty();
+    }
+
+    /** Returns the number of row files and unreferenced files that no check has released. */
+    int getUnreleasedFileCount() {
+        return unreleasedFileCount;
+    }
+
+    /** Deletes what is due and released, and starts a check of the rest. Does not wait for the network. */
+    void deleteUnreferencedFiles(Catalog catalog) {
+        finishCheck(catalog);
+        Map<String, Garbage> remaining = new TreeMap<>();
+        int unreleasedCount = 0;
+        for (String name : store.listBlobFiles()) {
+            if (isReferenced(catalog, name)) {
+                unreleasedCount += BlobKind.ROWS.matchesName(name) ? 1 : 0;
+            } else {
+                Garbage file = Objects.requireNonNullElseGet(garbage.get(name), () -> new Garbage(catalog, name));
+                unreleasedCount += file.isReleased ? 0 : 1;
+                remaining.put(name, file);
+            }
+        }
+        garbage = remaining;
+        unreleasedFileCount = unreleasedCount;
+        // In descending order, a row file precedes its index file.
+        for (Garbage file : List.copyOf(remaining.values()).reversed()) {
+            if (file.isDeletable() && Tasks.tryAction("Deleting " + file.name, () -> store.deleteBlob(file.name))) {
+                remaining.remove(file.name);
+            }
+        }
+        startCheck(catalog);
+    }
+
+    private void startCheck(Catalog catalog) {
+        Member member = catalog.members().get(node.getName());
+        boolean isDraining = member != null && member.draining();
+        List<Garbage> files = garbage.values().stream()
+                .filter(file -> file.needsCheck(isDraining))
+                .toList();
+        if (runningCheck == null && !files.isEmpty()) {
+            InputCheck request = new InputCheck(
+                    node.getName(), files.stream().map(file -> file.name).toList());
+            runningCheck = new RunningCheck(
+                    files,
+                    node.scheduler().getNanoTime(),
+                    node.tasks().forkTask(() -> node.catalogClient().callLeader(InputCheck.METHOD, request)));
+        }
+    }
+
+    private void finishCheck(Catalog catalog) {
+        RunningCheck check = runningCheck;
+        if (check == null || !check.reply.isDone()) {
+            return;
+        }
+        boolean hasFailed = check.reply.isCompletedExceptionally();
+        if (hasFailed || check.reply.join().revision() <= catalog.revision()) {
+            Set<String> releasedNames =
+                    hasFailed ? Set.of() : check.reply.join().releasedNames();
+            check.files.forEach(file -> file.recordCheck(check.startNanoTime, releasedNames.contains(file.name)));
+            runningCheck = null;
+        }
+    }
+
+    /** A lagging catalog errs on the safe side: it knows neither the newer owners nor that an owner has finished. */
+    private boolean isReferenced(Catalog catalog, String name) {
+        BlobKind.Replication replication = BlobKind.fromName(name).getReplication();
+        boolean isCache = replication == BlobKind.Replication.LOCAL_CACHE;
+        Blob blob = catalog.blobs().get(isCache ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
+        return catalog.isOwnerActive(BlobNames.getOwnerId(name))
+                || isUncommittedConversion(catalog, name)
+                || (blob != null
+                        && (replication == BlobKind.Replication.BROADCAST
+                                || (blob.replicas().isEmpty() && store.hasBlob(blob))
+                                || blob.replicas().contains(node.getName())));
+    }
+
+    private static boolean isUncommittedConversion(Catalog catalog, String name) {
+        return (BlobKind.INDEX.matchesName(name) || BlobKind.ROWS.matchesName(name))
+                && catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.SHARD));
+    }
+
+    /** No query reads such a file, so it needs no deletion delay. */
+    private static boolean isConvertedShard(Catalog catalog, String name) {
+        return BlobKind.SHARD.matchesName(name)
+                && catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.INDEX));
+    }
+
+    private static boolean wasNeverPublished(Catalog catalog, String name) {
+        long ownerId = BlobNames.getOwnerId(name);
+        Build build = catalog.builds().get(ownerId);
+        Import ownerImport = catalog.imports().get(ownerId);
+        return build != null
+                ? build.version() == null
+                : ownerImport != null && ownerImport.state() == Import.State.ABORTED;
+    }
+
+    private record RunningCheck(List<Garbage> files, long startNanoTime, CompletableFuture<InputCheck.Reply> reply) {}
+
+    /** A file during one period without a reference. A reference in between therefore voids its release. */
+    private final class Garbage {
+        private final String name;
+        private final long dueNanoTime;
+        private final Backoff checkBackoff = new Backoff(node.scheduler(), MAX_CHECK_DELAY);
+        private boolean isReleased;
+        private boolean isReleasedWhenDue;
+
+        Garbage(Catalog catalog, String name) {
+            this.name = name;
+            boolean hasNoReaders = wasNeverPublished(catalog, name) || isConvertedShard(catalog, name);
+            dueNanoTime = node.scheduler().getNanoTime() + (hasNoReaders ? 0 : DELETION_DELAY.toNanos());
+            isReleased = RowOrigin.fromFileName(catalog, name)
+                    .listInputNames(catalog)
+                    .isEmpty();
+            isReleasedWhenDue = isReleased;
+        }
+
+        /** An index file holds the ids of its row file. */
+        boolean isDeletable() {
+            return isDue()
+                    && isReleasedWhenDue
+                    && !(BlobKind.INDEX.matchesName(name)
+                            && garbage.containsKey(BlobNames.getSiblingName(name, BlobKind.ROWS)));
+        }
+
+        boolean needsCheck(boolean isDraining) {
+            return checkBackoff.hasExpired() && (isDue() ? !isReleasedWhenDue : isDraining && !isReleased);
+        }
+
+        void recordCheck(long startNanoTime, boolean hasReleased) {
+            isReleased = hasReleased;
+            isReleasedWhenDue = hasReleased && startNanoTime - dueNanoTime >= 0;
+            checkBackoff.startDelay();
+        }
+
+        private boolean isDue() {
+            return node.scheduler().getNanoTime() - dueNanoTime >= 0;
+        }
+    }
+}

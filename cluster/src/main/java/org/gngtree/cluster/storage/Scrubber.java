@@ -1,0 +1,71 @@
+package org.gngtree.cluster.storage;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.shard.ShardSummary;
+
+/** Periodically rereads the replicas and the row files of this node, which marks the damaged ones. */
+final class Scrubber {
+    private static final Duration MAX_FIRST_DELAY = Duration.ofMinutes(10);
+    private static final Duration BUILD_POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final NodeContext node;
+    private final BlobStore store;
+    private final ManifestCache manifests;
+    private final Duration interval;
+
+    Scrubber(NodeContext node, BlobStore store, ManifestCache manifests) {
+        this.node = node;
+        this.store = store;
+        this.manifests = manifests;
+        this.interval = node.settings().scrubInterval();
+    }
+
+    void start() {
+        node.scheduler().startThread(() -> {
+            node.tasks().sleep(Collections.min(List.of(interval, MAX_FIRST_DELAY)));
+            node.tasks().repeatWhile("Scrubbing", () -> true, interval, this::scrubFiles);
+        });
+    }
+
+    /** A pass yields to builds for one scrub interval at most, since the build queue may never be empty. */
+    private void scrubFiles() {
+        long startNanoTime = node.scheduler().getNanoTime();
+        for (String name : store.listIntactNames()) {
+            while (node.getCatalog().findProgressingBuild().isPresent()
+                    && !node.tasks().hasElapsed(startNanoTime, interval)) {
+                node.tasks().sleep(BUILD_POLL_INTERVAL);
+            }
+            Blob blob = node.getCatalog().blobs().get(name);
+            if (blob != null) {
+                store.checkBlob(blob, Scheduler.WorkClass.BACKGROUND);
+            } else if (BlobKind.ROWS.matchesName(name)) {
+                Tasks.tryAction("Checking " + name, () -> checkRowFile(name));
+            }
+        }
+    }
+
+    private void checkRowFile(String name) {
+        Catalog catalog = node.getCatalog();
+        // A stale disk may hold the file of another build with the same id, which the manifest does not describe.
+        if (catalog.blobs().containsKey(BlobNames.getSiblingName(name, BlobKind.INDEX))) {
+            ShardSummary summary = manifests
+                    .getManifest(catalog, BlobNames.getOwnerId(name))
+                    .manifest()
+                    .getSummary(BlobNames.getIndex(name));
+            store.streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+                RowFile.open(source, name, summary).checkRows();
+                return true;
+            });
+        }
+    }
+}

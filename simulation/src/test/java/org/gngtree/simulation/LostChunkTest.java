@@ -1,0 +1,337 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.gngtree.api.BuildState;
+import org.gngtree.api.BuildStatus;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ClusterStatus;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.api.VerifyReport;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulatedFile;
+import org.gngtree.simulation.workload.DatasetClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Destroys every replica of an input chunk, and then runs each operation that deletes other copies of its rows. The rows
+ * have survived if the chunk returns with its original bytes and a build commits with the oracle's digest.
+ */
+class LostChunkTest {
+    /** Exceeds the deletion delay, and ends before the first scrub. */
+    private static final Duration COLLECTION_DURATION = Duration.ofMinutes(3);
+
+    private final RowFileScenario scenario = new RowFileScenario();
+    private final ScriptedCluster scripted = scenario.scripted;
+    private final SimulatedCluster cluster = scripted.cluster;
+
+    @Test
+    void drainKeepsTheRowsIfTheDamagedHoldersRestart() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            Blob chunk = scripted.findFirstChunk();
+            SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            corruptReplicas(chunk);
+            assertThat(verifyVersion().valid()).isFalse();
+            startDrain(builder);
+            scripted.listHolders(chunk).forEach(this::restartNode);
+
+            awaitDrain(builder);
+            scripted.client.sleep(COLLECTION_DURATION);
+
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
+    void drainedWorkerCanBeErasedAlthoughTheDamageWasUnknown() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            corruptReplicas(scripted.findFirstChunk());
+
+            startDrain(builder);
+            awaitDrain(builder);
+            removeWorker(builder);
+            cluster.retireNode(builder);
+
+            assertInputIsRestored();
+        });
+    }
+
+    @ParameterizedTest(name = "the loss is known: {0}")
+    @ValueSource(booleans = {false, true})
+    void removedBuilderReturnsItsRows(boolean isLossKnown) {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            scenario.destroyFile(scripted.findFirstChunk().name());
+            removeWorker(builder);
+            if (isLossKnown) {
+                assertThat(verifyVersion().valid()).isFalse();
+            }
+
+            cluster.startNode(builder);
+            scripted.client.sleep(COLLECTION_DURATION);
+
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
+    void retiredVersionReturnsItsRows() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
+            new DatasetClient(cluster, scripted.dataset).setRetention(1);
+            scripted.client.sleep(Duration.ofSeconds(50));
+
+            corruptReplicas(scripted.findFirstChunk());
+            scripted.client.sleep(COLLECTION_DURATION);
+
+            assertInputIsRestored();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHUNK", "LABELS"})
+    void surplusCopyReplacesReplicasWithUnknownDamage(BlobKind kind) {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(RowFileScenario.ROW_COUNT, /* labelled= */ true);
+            Blob blob = cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(candidate -> kind.matchesName(candidate.name()))
+                    .findFirst()
+                    .orElseThrow();
+            SimulatedNode holder = scripted.listHolders(blob).getFirst();
+            removeWorker(holder);
+            scripted.client.sleep(Duration.ofSeconds(30));
+            corruptReplicas(cluster.getCommittedCatalog().requireBlob(blob.name()));
+
+            cluster.startNode(holder);
+            scripted.client.sleep(COLLECTION_DURATION);
+
+            assertInputIsRestored();
+        });
+    }
+
+    @ParameterizedTest(name = "the worker returns: {0}")
+    @ValueSource(booleans = {true, false})
+    void buildWaitsForTheWorkerThatHasTheMissingRows(boolean returns) {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            builder.getMachine().killProcess();
+            scenario.destroyFile(scripted.findFirstChunk().name());
+            long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+            scripted.client.sleep(Duration.ofMinutes(8));
+            assertThat(scripted.builds.listBuilds().getLast().waitingReason()).contains("while " + builder.getName());
+
+            if (returns) {
+                cluster.startNode(builder);
+            } else {
+                scripted.buildHistory.expectFailure();
+                removeWorker(builder);
+            }
+
+            scripted.convergence.runWithDeadline(
+                    "builds-finish",
+                    () -> assertThat(scripted.builds.awaitBuild(buildId).state())
+                            .isEqualTo(returns ? BuildState.COMMITTED : BuildState.FAILED));
+        });
+    }
+
+    /** No version exists. Each replica lacks another part: its header, a block in the middle, or its last quarter. */
+    @Test
+    void damagedReplicasAreCombined() {
+        ScriptedCluster large = new ScriptedCluster();
+        large.runScenario(() -> {
+            large.importer.uploadFiles(20_000, /* labelled= */ false);
+            Blob chunk = large.findFirstChunk();
+            List<SimulatedFile> files = large.listHolders(chunk).stream()
+                    .map(holder -> getFile(holder, chunk.name()))
+                    .toList();
+            IntStream.range(0, 200).forEach(files.get(0)::invertByte);
+            files.get(1).invertByte((int) chunk.size() / 2);
+            files.get(2).truncateContents((int) chunk.size() * 3 / 4);
+
+            large.convergence.awaitStorage();
+
+            assertThat(large.listHolders(chunk))
+                    .allMatch(holder -> holder.getMachine().getDisk().hasIntactFile(chunk.name()));
+        });
+    }
+
+    /** The row file that was lost with the chunk returns after all others are gone, so the cluster must have kept their rows. */
+    @Test
+    void survivingRowsAreReplicatedAndMissingIdsAreReported() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            Blob chunk = scripted.findFirstChunk();
+            int shardIndex = findShardOfFirstChunk();
+            List<Long> missingIds = listIdsOfFirstChunk(shardIndex);
+            SimulatedNode builder = getBuilder(shardIndex);
+            SortedMap<String, SimulatedFile> backup =
+                    builder.getMachine().getDisk().copyFiles();
+            scenario.destroyFile(getRowsName(shardIndex));
+            scenario.destroyFile(chunk.name());
+
+            assertThat(verifyVersion().problems())
+                    .singleElement()
+                    .satisfies(problem -> assertThat(parseIds(problem)).isEqualTo(missingIds));
+            scripted.buildHistory.expectFailure();
+            BuildStatus build = scripted.builds.awaitBuild(scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER));
+            assertThat(build.error()).contains(chunk.name());
+            assertThat(parseIds(build.error())).isEqualTo(missingIds);
+
+            scenario.listRowFiles().values().forEach(file -> file.truncateContents(0));
+            SimulatedNode holder = scripted.listHolders(chunk).getFirst();
+            startDrain(holder);
+            awaitDrain(holder);
+            removeWorker(holder);
+            cluster.retireNode(holder);
+            QueryRequest allRows = scripted.queries.createFullRadiusQuery();
+            assertThat(scripted.queries.sendQuery(builder, allRows, false, 1)).isPresent();
+            scenario.requireAnswer(builder, allRows.withPage(missingIds.getLast(), RowFileScenario.ROW_COUNT));
+
+            builder.getMachine().cutPower();
+            builder.getMachine().getDisk().replaceFiles(backup);
+            cluster.startNode(builder);
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
+    void damageIsRememberedAcrossRestarts() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            Blob chunk = scripted.findFirstChunk();
+            corruptReplicas(chunk);
+            assertThat(verifyVersion().damagedReplicas()).hasSize(3);
+
+            scripted.listHolders(chunk).forEach(this::restartNode);
+
+            scripted.client.sleep(Duration.ofSeconds(30));
+            assertThat(getClusterStatus().unavailableBlobCount()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void scrubFindsADamagedRowFileThatNoQueryReads() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedFile file = getFile(getBuilder(0), getRowsName(0));
+            file.invertByte(file.getSize() / 2);
+
+            scripted.client.sleep(Duration.ofMinutes(12));
+
+            assertThat(getBuilder(0).getMachine().getDisk().hasIntactFile(getRowsName(0)))
+                    .isTrue();
+        });
+    }
+
+    private void assertInputIsRestored() {
+        scripted.convergence.runWithDeadline("build-commits", () -> scenario.buildVersion(ExecutionPlan.RowFiles.NONE));
+        scripted.convergence.awaitStorage();
+        scenario.requireAnswers();
+    }
+
+    /** Damages every row. The files keep their size, so only a checksum reveals it. */
+    private void corruptReplicas(Blob blob) {
+        for (SimulatedNode holder : scripted.listHolders(blob)) {
+            IntStream.range(0, (int) blob.size()).forEach(getFile(holder, blob.name())::invertByte);
+        }
+    }
+
+    /** Returns a shard with rows of the first chunk, but not its last row, whose builder is not a replica of that chunk. */
+    private int findShardOfFirstChunk() {
+        return IntStream.range(0, scenario.getVersion().shardCount())
+                .filter(shard ->
+                        !scripted.listHolders(scripted.findFirstChunk()).contains(getBuilder(shard))
+                                && !listIdsOfFirstChunk(shard).isEmpty()
+                                && listIdsOfFirstChunk(shard).getLast() < getFirstChunkRowCount() - 1)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Long> listIdsOfFirstChunk(int shardIndex) {
+        String name = scenario.getIndexBlob(shardIndex).name();
+        try {
+            ShardIndex index = ShardIndex.open(
+                    new ArrayByteSource(getFile(getBuilder(shardIndex), name).getContents()), name);
+            return Arrays.stream(index.getIds(0, index.getRowCount()))
+                    .filter(id -> id < getFirstChunkRowCount())
+                    .sorted()
+                    .boxed()
+                    .toList();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static List<Long> parseIds(String message) {
+        assertThat(message).contains("ids ");
+        return Stream.of(message.substring(message.indexOf("ids ") + "ids ".length())
+                        .split(", ", -1))
+                .map(range -> Stream.of(range.split("-", -1)).map(Long::valueOf).toList())
+                .flatMap(bounds -> LongStream.rangeClosed(bounds.getFirst(), bounds.getLast())
+                        .boxed())
+                .toList();
+    }
+
+    private int getFirstChunkRowCount() {
+        return cluster.getCommittedCatalog()
+                .getInput(scenario.getVersion().buildId())
+                .getFirst()
+                .rowCount();
+    }
+
+    private SimulatedNode getBuilder(int shardIndex) {
+        return scripted.listHolders(scenario.getIndexBlob(shardIndex)).getFirst();
+    }
+
+    private String getRowsName(int shardIndex) {
+        return BlobNames.getSiblingName(scenario.getIndexBlob(shardIndex).name(), BlobKind.ROWS);
+    }
+
+    private static SimulatedFile getFile(SimulatedNode node, String name) {
+        return node.getMachine().getDisk().getFiles().get(name);
+    }
+
+    private VerifyReport verifyVersion() {
+        return scripted.client.callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), null));
+    }
+
+    private ClusterStatus getClusterStatus() {
+        return scripted.client.callWithRetries("get cluster status", ClusterApi::getClusterStatus);
+    }
+
+    private void restartNode(SimulatedNode node) {
+        node.getMachine().cutPower();
+        cluster.startNode(node);
+    }
+
+    private void startDrain(SimulatedNode worker) {
+        scripted.client.runWithRetries("drain", api -> api.setDraining(worker.getName(), true, null));
+    }
+
+    private void awaitDrain(SimulatedNode worker) {
+        scripted.convergence.awaitDrain(worker.getName());
+    }
+
+    private void removeWorker(SimulatedNode worker) {
+        worker.getMachine().killProcess();
+        scripted.client.sleep(Duration.ofSeconds(10));
+        scripted.client.runWithRetries("remove", api -> api.removeNode(worker.getName(), worker.getName()));
+    }
+}
