@@ -25,6 +25,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [batch-search](batch-search.md) | Searching by bounds in few rounds, and exact leaves of near-duplicates |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
+| | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
 | | [zone-spread](zone-spread.md) | One zone per replica, and the choice of repair targets |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
