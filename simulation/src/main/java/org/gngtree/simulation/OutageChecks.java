@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
@@ -90,9 +91,12 @@ final class OutageChecks {
      */
     void checkLostInput(BuildHistory buildHistory) {
         trace.incrementCounter("loss of input");
-        if (cluster.hasAllRowFiles(
-                cluster.getCommittedCatalog().requireDataset(dataset.getName()).requireVersion(null))) {
-            checkRestoredInput();
+        Catalog catalog = cluster.getCommittedCatalog();
+        long buildId =
+                catalog.requireDataset(dataset.getName()).requireVersion(null).buildId();
+        // The plan decides, not the state of the disks, so that a row file that was never refilled is a violation.
+        if (catalog.requireBuild(buildId).specification().plan().rowFiles() != ExecutionPlan.RowFiles.NONE) {
+            checkRestoredInput(random.drawElement(catalog.getInput(buildId)).blobName());
         }
         long version = dataset.getAcknowledgedVersion();
         String chunkName = drawChunk().name();
@@ -111,12 +115,9 @@ final class OutageChecks {
         checkQueryWithoutChunk(workload.getQueries().createFullRadiusQuery(), chunkName, version);
     }
 
-    private void checkRestoredInput() {
+    private void checkRestoredInput(String chunkName) {
         trace.incrementCounter("queries from row files after a loss of input");
-        Catalog catalog = cluster.getCommittedCatalog();
-        long buildId =
-                catalog.requireDataset(dataset.getName()).requireVersion(null).buildId();
-        faults.destroyFile(random.drawElement(catalog.getInput(buildId)).blobName());
+        faults.destroyFile(chunkName);
         for (QueryRequest request : workload.getQueries().createFullQueries()) {
             requireAnswer(client.drawNode(), request, dataset.getAcknowledgedVersion());
         }

@@ -19,8 +19,12 @@ class DamagedInputTest {
         ScriptedCluster scripted = new ScriptedCluster();
         scripted.runScenario(() -> {
             scripted.importer.appendRows(1000);
-            scripted.builds.awaitBuild(scripted.builds.submitBuild(
-                    scripted.dataset, new BuildRequest(1L, null, 50, new ExecutionPlan(null, null, null, rowFiles))));
+            scripted.builds.awaitBuild(
+                    rowFiles == ExecutionPlan.RowFiles.NONE
+                            ? scripted.builds.submitBuild(
+                                    scripted.dataset,
+                                    new BuildRequest(1L, null, 50, new ExecutionPlan(null, null, null, rowFiles)))
+                            : scripted.builds.submitBuildWithRowFiles(scripted.dataset));
             scripted.convergence.awaitStorage();
             Blob chunk = scripted.cluster.getCommittedCatalog().blobs().values().stream()
                     .filter(blob -> blob.name().contains("-chunk-"))
