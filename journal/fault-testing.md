@@ -145,3 +145,57 @@ The later runs have it.
 The deployment guide was followed on six of these machines, with both example clients and a rotation of the
 certificates. The machines do not boot systemd, so the units passed only `systemd-analyze verify`, and their command ran
 as the service user without the sandbox.
+
+## Review of three changed tests
+
+A model that wrote none of these changes ran the earlier form of each test on the product of `835d8b6`. Counts are measured;
+seeds are simulated.
+
+| Commit | Change | Earlier form | Verdict |
+|---|---|---|---|
+| `835d8b6` | `StaleQuorumTest` starts the recovered member first | Old copies started before it in 1 of 20 runs | Weaker, and hid a loss of acknowledged writes |
+| `faf1e52` | `DamagedInputTest` fixes seed, leaf size and plan | 100 of 100 seeds pass. With that commit's radius query, 25 fail, all under the plan `none` | Narrower, with a stricter query; no product fault |
+| `faf1e52` | `HistoryScriptIT` doubles its rows | 6 of 6 runs pass, with 33 to 70 progress readings of the required 30 | Not weaker; no product fault |
+| `140bd21` | The simulation accepts a 503 after a loss of input if a row file is absent | Of 400 seeds with such a loss, 76 get a 503, all under the plan `none` | Weaker than that plan requires |
+
+### Forgotten conflicts
+
+The race was only a symptom. Evidence against a log lived in one process, so it ended with a restart, which a supervisor
+performs at once. Meanwhile the recovery steps tell the operator to stop the member that has the evidence. Each test below fails at `835d8b6`.
+
+| Forgotten | Effect while the witness is down | Test |
+|---|---|---|
+| A conflict that ended a running member | Four old copies of five elect a leader again | `StaleQuorumTest.restartedOldCopiesRememberConflict` |
+| A conflict that made a starting member wait | The same, without any restart | `waitingOldCopiesRememberConflict` |
+| A later epoch | The superseded group elects a leader again | `restartedMembersRememberForcedRecovery` |
+| A worker's applied revision | The next leader acknowledges a write, with three coordinators too | `LostHistoryTest.laterLeaderRemembersTheLoss` |
+
+| Option | Result |
+|---|---|
+| A marker that only a forced recovery clears | Not built. The intact member has it too, so a return to the latest directories would no longer suffice. |
+| Each member waits for its own witnesses | Not built. Three members that never met the witness would elect a leader beside a fourth that did. |
+| **Polls carry the stored names of the witnesses, and require their replies** | Chosen. The existing rules then decide, so it adds no way to start. |
+| For a worker's evidence, a file on the leader | Not built. Another coordinator would succeed it. |
+| **The leader commits `RequireRecovery`** | Chosen. It is replicated, disappears with the stale log, and expires with the epoch. |
+
+The restored test then passed 60 of 60 runs. One more of the first 20 had failed in the harness, which copied a running
+member's directory while that deleted its bootstrap marker. The copy now skips a file that has vanished.
+
+### The fixed seed and the doubled rows
+
+The seed hid nothing: 100 other build seeds and leaf sizes pass with row files. Fixing the parameters excluded the plan `none`,
+under which no copy of the damaged rows exists. The case with row files draws its parameters again.
+
+The commit gives no reason for the rows. The likely one is that a rebuild of 1.2 s barely yields 30 progress readings, which every
+faster build would bring back. The test has 500,000 rows again, and the recorder polls a young build more often: 58 readings in 1.4 s.
+It also checks that the recorder has not seen the commit before the kill.
+
+### The accepted 503
+
+Release 0.1.0 answered after any loss of input, because shards held three more copies of the rows. Under the plan `none` that is
+impossible, so some exception was necessary. But the check read the disks, and thus excused every row file that the product had failed to keep.
+With the refill of row files disabled, 11 of 200 seeds got a 503 under a plan with row files, each in the form that the check accepted.
+The plan now decides: that bug fails 7 of 100 seeds, and the product passes 400 of 400, each with a loss of input.
+
+The two known deletions of last copies were not hidden by this exception. The check never drained, removed or restarted a worker after the loss;
+`LostChunkTest` does.
