@@ -6,7 +6,7 @@ A version of 0.1.0 held three copies of its rows. Since [version-layout](version
 the garbage collector treated as a cache. Once every replica of a chunk is damaged, they are the last copies. 835d8b6 had two
 guards: repair dropped no replica of an index file while a chunk was reported missing, and the upgrade checksummed the input
 first. An independent check got past the first in two ways: the damaged holders restarted and forgot the damage, or a builder was
-removed, which bypasses the planner. Tests for the same kind found more. All 13 cases of `LostChunkTest` fail at 835d8b6:
+removed, which bypasses the planner. Tests for the same kind found more. All cases of `LostChunkTest` fail at 835d8b6:
 
 - A drain or the retirement of a version deleted row files while the damage had not been read yet.
 - A returning worker deleted the only intact copy of a chunk or label file, because three corrupt replicas counted as present.
@@ -46,7 +46,8 @@ Simulated: seeds 1 to 998 pass with the new fault `CHUNK_LOSS`.
 ## What failed
 
 - The first design gated only the deletion. A drain would still have reached `blob_count` 0 a minute earlier, and the operator
-  erases the disk then. The count now includes the files that no check has released.
+  erases the disk then. The count now includes the files that no check has released. Counting only the unlisted ones still
+  showed 0 between the command that dropped the last replica and the next heartbeat.
 - A build failed once a silent worker had been waited for during the repair delay. Three of 998 seeds dropped a build whose rows
   were on a worker that came back. A build now waits until that worker is removed, as it does for unreachable input.
 - A build failed on the result of an attempt that was a few seconds old, although a disk had been restored in between. It now

@@ -54,7 +54,7 @@ class LostChunkTest {
             startDrain(builder);
             scripted.listHolders(chunk).forEach(this::restartNode);
 
-            awaitDrain(builder);
+            scripted.convergence.awaitDrain(builder.getName());
             scripted.client.sleep(COLLECTION_DURATION);
 
             assertInputIsRestored();
@@ -67,10 +67,7 @@ class LostChunkTest {
             SimulatedNode builder = getBuilder(findShardOfFirstChunk());
             corruptReplicas(scripted.findFirstChunk());
 
-            startDrain(builder);
-            awaitDrain(builder);
-            removeWorker(builder);
-            cluster.retireNode(builder);
+            drainAndEraseWorker(builder);
 
             assertInputIsRestored();
         });
@@ -198,10 +195,7 @@ class LostChunkTest {
 
             scenario.listRowFiles().values().forEach(file -> file.truncateContents(0));
             SimulatedNode holder = scripted.listHolders(chunk).getFirst();
-            startDrain(holder);
-            awaitDrain(holder);
-            removeWorker(holder);
-            cluster.retireNode(holder);
+            drainAndEraseWorker(holder);
             QueryRequest allRows = scripted.queries.createFullRadiusQuery();
             assertThat(scripted.queries.sendQuery(builder, allRows, false, 1)).isPresent();
             scenario.requireAnswer(builder, allRows.withPage(missingIds.getLast(), RowFileScenario.ROW_COUNT));
@@ -209,6 +203,57 @@ class LostChunkTest {
             builder.getMachine().cutPower();
             builder.getMachine().getDisk().replaceFiles(backup);
             cluster.startNode(builder);
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
+    void drainedBuilderLeavesItsRowsInThePartialChunkUntilTheFileIsRemoved() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            int shardIndex = findShardOfFirstChunk();
+            List<Long> survivingIds = listIdsOfFirstChunk(shardIndex);
+            SimulatedNode builder = getBuilder(shardIndex);
+            scenario.listRowFiles().keySet().stream()
+                    .filter(name -> !name.equals(getRowsName(shardIndex)))
+                    .forEach(scenario::destroyFile);
+            corruptReplicas(scripted.findFirstChunk());
+
+            drainAndEraseWorker(builder);
+
+            assertThat(parseIds(verifyVersion().problems().getFirst()))
+                    .hasSize(getFirstChunkRowCount() - survivingIds.size())
+                    .doesNotContainAnyElementsOf(survivingIds);
+            scripted.importer.uploadDistinctRows(100);
+            scripted.importer.removeFile(scripted.dataset.getInput().getFiles().getFirst());
+            new DatasetClient(cluster, scripted.dataset).setRetention(1);
+            assertInputIsRestored();
+        });
+    }
+
+    /** The catalog drops the replica of a lost chunk at once, and the operator polls faster than the worker reports. */
+    @Test
+    void drainWaitsUntilADamagedReplicaHasBeenRead() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            Blob chunk = scripted.findFirstChunk();
+            List<SimulatedNode> holders = scripted.listHolders(chunk);
+            SimulatedNode drained = holders.getFirst();
+            getFile(drained, chunk.name()).invertByte(0);
+            holders.subList(1, 3)
+                    .forEach(holder -> getFile(holder, chunk.name()).truncateContents(0));
+            holders.getLast().getMachine().killProcess();
+            startDrain(drained);
+            scripted.client.sleep(Duration.ofMinutes(8));
+            removeWorker(holders.getLast());
+            cluster.retireNode(holders.getLast());
+
+            scripted.convergence.runWithDeadline("worker-drains", () -> {
+                while (getClusterStatus().nodes().stream().anyMatch(node -> node.draining() && node.blobCount() > 0)) {
+                    scripted.client.sleep(Duration.ofMillis(1));
+                }
+            });
+            removeWorker(drained);
+            cluster.retireNode(drained);
+
             assertInputIsRestored();
         });
     }
@@ -325,8 +370,11 @@ class LostChunkTest {
         scripted.client.runWithRetries("drain", api -> api.setDraining(worker.getName(), true, null));
     }
 
-    private void awaitDrain(SimulatedNode worker) {
+    private void drainAndEraseWorker(SimulatedNode worker) {
+        startDrain(worker);
         scripted.convergence.awaitDrain(worker.getName());
+        removeWorker(worker);
+        cluster.retireNode(worker);
     }
 
     private void removeWorker(SimulatedNode worker) {

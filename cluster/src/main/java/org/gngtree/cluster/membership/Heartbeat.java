@@ -12,7 +12,7 @@ import java.util.Set;
  * @param reconciledRevision the catalog revision against which the node last compared its files
  * @param missingBlobs the files that this revision places on the node, and that are absent or damaged
  * @param unlistedBlobs the files of this revision that the node holds although they are placed elsewhere
- * @param unreleasedFileCount the files beside its replicas, such as row files, that may hold the last copy of a row
+ * @param unreleasedFileCount the files on its disk, listed or not, that may hold the last copy of a row
  */
 public record Heartbeat(
         String node,

@@ -89,6 +89,9 @@ public final class ClusterInspector {
         NodeDescriptor descriptor = member.descriptor();
         boolean isPending = pendingNodes.contains(descriptor.name());
         Optional<Heartbeat> heartbeat = isPending ? Optional.empty() : leadership.findHeartbeat(descriptor.name());
+        int unreleasedFileCount = member.draining()
+                ? heartbeat.map(Heartbeat::unreleasedFileCount).orElse(0)
+                : 0;
         return new ClusterStatus.Node(
                 descriptor.name(),
                 descriptor.role(),
@@ -97,10 +100,7 @@ public final class ClusterInspector {
                 heartbeat.isPresent(),
                 isPending,
                 member.draining(),
-                blobCounts.getOrDefault(descriptor.name(), 0)
-                        + (member.draining()
-                                ? heartbeat.map(Heartbeat::unreleasedFileCount).orElse(0)
-                                : 0),
+                Math.max(blobCounts.getOrDefault(descriptor.name(), 0), unreleasedFileCount),
                 heartbeat.map(Heartbeat::usableDiskBytes).orElse(0L),
                 node.rpc().findRelease(descriptor.address()).orElse(null));
     }

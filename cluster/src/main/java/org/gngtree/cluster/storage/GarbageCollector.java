@@ -49,7 +49,7 @@ final class GarbageCollector {
         return !garbage.isEmpty();
     }
 
-    /** Returns the number of row files and unreferenced files that no check has released. */
+    /** Returns the number of files with rows or labels, referenced or not, that no check has released. */
     int getUnreleasedFileCount() {
         return unreleasedFileCount;
     }
@@ -61,7 +61,7 @@ final class GarbageCollector {
         int unreleasedCount = 0;
         for (String name : store.listBlobFiles()) {
             if (isReferenced(catalog, name)) {
-                unreleasedCount += BlobKind.ROWS.matchesName(name) ? 1 : 0;
+                unreleasedCount += RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.None ? 0 : 1;
             } else {
                 Garbage file = Objects.requireNonNullElseGet(garbage.get(name), () -> new Garbage(catalog, name));
                 unreleasedCount += file.isReleased ? 0 : 1;

@@ -90,7 +90,7 @@ public final class VersionVerifier {
 
         List<String> damagedReplicas = new ArrayList<>();
         Map<String, List<String>> usableReplicas = checkReplicas(blobs, damagedReplicas);
-        List<String> problems = new ArrayList<>(describeLostFiles(catalog, usableReplicas));
+        List<String> problems = new ArrayList<>(describeLostFiles(usableReplicas));
         if (problems.isEmpty()) {
             Function<String, List<String>> replicaFunction =
                     name -> node.peers().orderByHealth(usableReplicas.getOrDefault(name, List.of()));
@@ -159,7 +159,7 @@ public final class VersionVerifier {
     }
 
     /** Has the leader restore the lost chunks first, so that the descriptions name the ids that remain missing. */
-    private List<String> describeLostFiles(Catalog catalog, Map<String, List<String>> usableReplicas) {
+    private List<String> describeLostFiles(Map<String, List<String>> usableReplicas) {
         List<String> lostNames = usableReplicas.entrySet().stream()
                 .filter(entry -> entry.getValue().isEmpty())
                 .map(Map.Entry::getKey)
