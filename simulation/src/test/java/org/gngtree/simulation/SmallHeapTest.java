@@ -7,9 +7,12 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildRequest;
@@ -32,6 +35,8 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
+import org.gngtree.simulation.runtime.SimulatedDisk;
+import org.gngtree.simulation.runtime.SimulatedFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +105,38 @@ class SmallHeapTest {
         });
     }
 
+    @Test
+    void otherReplicasAnswerForDamagedCodesThatArePagedOut() {
+        ScriptedCluster scripted = createCluster(3, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 15 * TENTH_HEAP_ROW_COUNT);
+            requireAnswers(scripted, 1);
+            SimulatedDisk disk =
+                    scripted.cluster.getNode("worker-0").getMachine().getDisk();
+            SortedMap<String, SimulatedFile> files = new TreeMap<>(disk.getFiles());
+            files.keySet().removeIf(name -> !BlobKind.INDEX.matchesName(name));
+            files.values().forEach(file -> IntStream.range(0, file.getSize()).forEach(file::invertByte));
+            requireAnswers(scripted, 1);
+        });
+    }
+
+    @Test
+    void codesArePagedOutForAnotherPoolAndLoadedAgainAfterwards() {
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, 5 * TENTH_HEAP_ROW_COUNT / 2);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            MemoryBudget budget = Collections.max(budgets, Comparator.comparingLong(SmallHeapTest::getResidentBytes));
+            long residentBytes = getResidentBytes(budget);
+            try (var _ = budget.reserveBytes(MemoryPool.IMPORTS, HEAP_BYTES * 5 / 8 - residentBytes * 97 / 100)) {
+                assertThat(getResidentBytes(budget)).isBetween(residentBytes * 94 / 100, residentBytes * 97 / 100);
+                requireAnswers(scripted, 1);
+            }
+            scripted.client.sleep(Duration.ofSeconds(10));
+            assertThat(getResidentBytes(budget)).isEqualTo(residentBytes);
+        });
+    }
+
     /** Two versions take a third of the heap, as they do with 5M rows of 64 dimensions per worker and 4 GiB. */
     @Test
     void bothVersionsStayResidentDuringARebuild() {
@@ -130,6 +167,13 @@ class SmallHeapTest {
             long limitBytes = budgets.getFirst().getLimitBytes(MemoryPool.BUILD_CACHE);
             assertThat(peakBytesByPool.get("build_cache")).isBetween(limitBytes * 9 / 10, limitBytes);
         });
+    }
+
+    private static long getResidentBytes(MemoryBudget budget) {
+        return budget.listUsage().stream()
+                .filter(usage -> usage.poolName().equals("shard_cache"))
+                .mapToLong(MemoryBudget.Usage::reservedBytes)
+                .sum();
     }
 
     private static void importAndBuild(ScriptedCluster scripted, int rowCount) {

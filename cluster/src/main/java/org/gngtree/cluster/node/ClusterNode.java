@@ -71,12 +71,12 @@ public final class ClusterNode {
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
         ShardRoles shardRoles = new ShardRoles(node);
-        ShardCache shards = new ShardCache(node, store, shardRoles);
+        rows = new RowServices(node, runtime.disk(), store);
+        ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
         diskProbe = new DiskProbe(node.tasks(), store);
         reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe);
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
-        rows = new RowServices(node, runtime.disk(), store);
         rowPreloader = new RowPreloader(node, store, shardRoles);
         refiller = new RowFileRefiller(node, store, shards, shardRoles, rows.getInputRows());
         recorder = new BuildRecorder(node);

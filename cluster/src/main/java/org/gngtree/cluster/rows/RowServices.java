@@ -1,20 +1,26 @@
 package org.gngtree.cluster.rows;
 
+import java.io.IOException;
 import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.RecentCatalogs;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.codes.CodeFile;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.shard.ChunkFile;
 
-/** A node's access to full rows: its row files, its input chunks, and the input chunks of other workers. Thread-safe. */
+/** A node's access to full rows: its row files, its input chunks, and the input chunks of other workers. It also reads paged-out codes. Thread-safe. */
 public final class RowServices {
     private final NodeContext node;
     private final BlobStore store;
     private final OpenFiles<ChunkFile> chunkFiles;
     private final OpenFiles<RowFile> rowFiles;
+    private final OpenFiles<ByteSource> indexFiles;
     private final RecentCatalogs recentCatalogs;
     private final InputRows inputRows;
 
@@ -24,6 +30,7 @@ public final class RowServices {
         this.store = store;
         chunkFiles = new OpenFiles<>(disk, store);
         rowFiles = new OpenFiles<>(disk, store);
+        indexFiles = new OpenFiles<>(disk, store);
         recentCatalogs = new RecentCatalogs(node.scheduler());
         inputRows = new InputRows(node, recentCatalogs);
         new ChunkRowService(node, store, chunkFiles).registerHandlers();
@@ -37,6 +44,20 @@ public final class RowServices {
         return new ShardRows(node.scheduler(), store, rowFiles, inputRows, scope);
     }
 
+    /** Returns the access to index file {@code name} for searches. A failed read marks the file as damaged. */
+    public CodeFile createCodeFile(String name) {
+        return reader -> {
+            try {
+                indexFiles.readFile(name, source -> source, source -> {
+                    reader.readFrom(source);
+                    return true;
+                });
+            } catch (IOException error) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, "file " + name + " is missing or damaged: " + error);
+            }
+        };
+    }
+
     /** Records where the input of the retained versions is, for the queries that outlast their retirement. */
     public void recordVersions() {
         recentCatalogs.recordVersions(node.getCatalog());
@@ -44,7 +65,7 @@ public final class RowServices {
 
     /** Closes the files that have been deleted or replaced. */
     public void closeStaleFiles() {
-        for (OpenFiles<?> files : List.of(chunkFiles, rowFiles)) {
+        for (OpenFiles<?> files : List.of(chunkFiles, indexFiles, rowFiles)) {
             if (files.hasStaleFiles()) {
                 node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
                     files.closeStaleFiles();

@@ -6,10 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.Checksums;
 
 /**
  * The codes of up to 32,768 consecutive rows: 6 bits per rotated axis, a byte per row that bounds its distance from its decoded
- * point, and a bounding box per block. At 64 dimensions that is 49.5 bytes per row. Immutable once encoded.
+ * point, and a bounding box per block. At 64 dimensions that is 49.5 bytes per row. Thread-safe once encoded.
  *
  * <p>A block has 64 rows, a tile 16 blocks, and a stage 16 axes. A column holds one axis of one block, with a code in the low 6
  * bits of each byte. Every fourth stage is packed: it has no columns, and its codes occupy the high 2 bits of the three stages
@@ -40,7 +41,7 @@ public final class CodeSegment {
     final int blockCount;
     final int stageCount;
     /** By tile and stage: the columns of each block, padded so that a kernel can read 16 columns of the last. */
-    final byte[][][] columns;
+    private volatile ColumnStore columnStore;
     /** For each axis of stage 0: the lowest cell of every block, then the highest. Padded by one vector. */
     final byte[] boxes;
 
@@ -57,13 +58,14 @@ public final class CodeSegment {
         stageCount = Math.ceilDiv(basis.dimension, STAGE_AXIS_COUNT);
         errors = new byte[rowCount];
         boxes = new byte[2 * getAxisCount(0) * blockCount + BLOCK_ROW_COUNT];
-        columns = new byte[Math.ceilDiv(blockCount, TILE_BLOCK_COUNT)][stageCount][];
+        byte[][][] columns = new byte[Math.ceilDiv(blockCount, TILE_BLOCK_COUNT)][stageCount][];
         for (int tile = 0; tile < columns.length; tile++) {
             int lastBlock = getBlockCount(tile) - 1;
             Arrays.setAll(
                     columns[tile],
                     stage -> new byte[isPacked(stage) ? 0 : lastBlock * getBlockSize(stage) + FULL_BLOCK_SIZE]);
         }
+        columnStore = new ColumnStore.OnHeap(columns);
     }
 
     /** Encodes 1 to {@link #MAX_ROW_COUNT} rows. The result has the same bytes on every machine. */
@@ -124,11 +126,47 @@ public final class CodeSegment {
     }
 
     public long getMemoryBytes() {
-        return 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES)
-                + (long) ARRAY_OVERHEAD_BYTES * (columns.length + 1) * (stageCount + 1)
-                + listSections().stream()
-                        .mapToLong(section -> section.bytes().length)
+        long columnBytes = switch (columnStore) {
+            case ColumnStore.OnHeap store ->
+                Arrays.stream(store.columns())
+                        .flatMap(Arrays::stream)
+                        .mapToLong(stage -> stage.length + 2L * ARRAY_OVERHEAD_BYTES)
                         .sum();
+            case ColumnStore.InFile store -> 2L * (Integer.BYTES * store.offsets().length + ARRAY_OVERHEAD_BYTES);
+        };
+        return 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES)
+                + errors.length
+                + boxes.length
+                + columnBytes;
+    }
+
+    /**
+     * Frees the columns, which later scans read from {@code file}. Running scans are unaffected. It may be called once.
+     *
+     * @param position where the file holds the result of {@link #toBytes}
+     */
+    public void pageOutColumns(CodeFile file, long position) {
+        byte[][][] columns = getHeapColumns();
+        int[] checksums = new int[columns.length * stageCount];
+        int[] offsets = new int[checksums.length + 1];
+        for (int page = 0; page < checksums.length; page++) {
+            int size = getStageSize(page / stageCount, page % stageCount);
+            checksums[page] = Checksums.computeCrc(columns[page / stageCount][page % stageCount], 0, size);
+            offsets[page + 1] = offsets[page] + size;
+        }
+        columnStore = new ColumnStore.InFile(
+                file, position + getSerializedSize() - offsets[checksums.length], offsets, checksums);
+    }
+
+    ColumnStore getColumnStore() {
+        return columnStore;
+    }
+
+    byte[][][] getHeapColumns() {
+        if (columnStore instanceof ColumnStore.OnHeap store) {
+            return store.columns();
+        }
+        throw new IllegalStateException("the columns of the segment are paged out");
     }
 
     static boolean isPacked(int stage) {
@@ -157,19 +195,22 @@ public final class CodeSegment {
         errors[row] = (byte) Math.min(Math.max(code, 0), INFINITE_ERROR);
     }
 
-    private int getBlockCount(int tile) {
+    int getBlockCount(int tile) {
         return Math.min(TILE_BLOCK_COUNT, blockCount - tile * TILE_BLOCK_COUNT);
     }
 
+    private int getStageSize(int tile, int stage) {
+        return isPacked(stage) ? 0 : getBlockCount(tile) * getBlockSize(stage);
+    }
+
     private List<Section> listSections() {
+        byte[][][] columns = getHeapColumns();
         List<Section> sections = new ArrayList<>();
         sections.add(new Section(errors, errors.length));
         sections.add(new Section(boxes, boxes.length - BLOCK_ROW_COUNT));
         for (int tile = 0; tile < columns.length; tile++) {
             for (int stage = 0; stage < stageCount; stage++) {
-                if (!isPacked(stage)) {
-                    sections.add(new Section(columns[tile][stage], getBlockCount(tile) * getBlockSize(stage)));
-                }
+                sections.add(new Section(columns[tile][stage], getStageSize(tile, stage)));
             }
         }
         return sections;

@@ -103,7 +103,7 @@ final class SegmentEncoder {
     }
 
     private void storeColumn(int block, int axis) {
-        byte[][] stages = segment.columns[block / TILE_BLOCK_COUNT];
+        byte[][] stages = segment.getHeapColumns()[block / TILE_BLOCK_COUNT];
         int stage = axis / STAGE_AXIS_COUNT;
         int offset = block % TILE_BLOCK_COUNT * segment.getBlockSize(stage) + axis % STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
         for (int word = 0; word < WORD_COUNT; word += 2) {

@@ -17,7 +17,12 @@ final class TileReader {
     /** The current probe's squared distance from each lane of a decoded block. */
     final float[] squaredDistances = new float[BLOCK_ROW_COUNT];
 
-    private final byte[][] unpackedCodes;
+    private final ColumnStore columnStore;
+
+    /** The columns of each stage, or the buffer into which it is unpacked. */
+    private final byte[][] stages;
+
+    private final boolean[] isStageCurrent;
     private final long[] loadedSlices;
     private final float[] positions;
     private float[] decodedBlock = {};
@@ -27,7 +32,9 @@ final class TileReader {
 
     TileReader(CodeSegment segment) {
         this.segment = segment;
-        unpackedCodes = new byte[segment.stageCount][];
+        columnStore = segment.getColumnStore();
+        stages = new byte[segment.stageCount][];
+        isStageCurrent = new boolean[segment.stageCount];
         loadedSlices = new long[segment.stageCount];
         positions = new float[CodeBasis.padDimension(segment.basis.dimension)];
     }
@@ -44,6 +51,7 @@ final class TileReader {
     void selectTile(int selectedTile) {
         tile = selectedTile;
         Arrays.fill(loadedSlices, 0);
+        Arrays.fill(isStageCurrent, false);
     }
 
     int getFirstRow() {
@@ -53,15 +61,15 @@ final class TileReader {
     /** Returns the columns of a stage. Only those of {@code slices} are certain to be valid. */
     byte[] readStage(int stage, long slices) {
         boolean isPacked = CodeSegment.isPacked(stage);
-        if (isPacked && unpackedCodes[stage] == null) {
-            unpackedCodes[stage] = new byte[segment.columns[0][stage - 1].length];
+        if (!isStageCurrent[stage]) {
+            loadStage(stage);
         }
-        byte[] codes = isPacked ? unpackedCodes[stage] : segment.columns[tile][stage];
+        byte[] codes = stages[stage];
         for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
             int offset = block * segment.getBlockSize(stage);
             if (isPacked) {
-                ScanKernels.SELECTED.unpackBlock(segment.columns[tile], stage, offset, codes);
+                ScanKernels.SELECTED.unpackBlock(stages, stage, offset, codes);
             } else if (BLOCK_SLICE_COUNT > 1) {
                 // Narrow vectors execute too many instructions per cache line to reach the next misses by themselves.
                 prefetchBlock(codes, offset);
@@ -69,6 +77,22 @@ final class TileReader {
             loadedSlices[stage] |= getSlicesOfBlock(block);
         }
         return codes;
+    }
+
+    private void loadStage(int stage) {
+        if (CodeSegment.isPacked(stage)) {
+            for (int source = stage - stage % CodeSegment.GROUP_STAGE_COUNT; source < stage; source++) {
+                if (!isStageCurrent[source]) {
+                    loadStage(source);
+                }
+            }
+            if (stages[stage] == null) {
+                stages[stage] = new byte[segment.getBlockCount(0) * CodeSegment.FULL_BLOCK_SIZE];
+            }
+        } else {
+            columnStore.loadStage(tile, stage, stages);
+        }
+        isStageCurrent[stage] = true;
     }
 
     /** Reads a byte of each cache line, so that the misses of many blocks overlap. Java has no prefetch instruction. */

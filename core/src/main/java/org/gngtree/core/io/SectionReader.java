@@ -77,6 +77,11 @@ public final class SectionReader {
         return payload;
     }
 
+    /** Returns the position of the next frame's payload. */
+    public long getPayloadPosition() {
+        return position + SectionWriter.FRAME_PREFIX_SIZE;
+    }
+
     public long getSalt() {
         return salt;
     }

@@ -48,7 +48,7 @@ public final class LocalIndex implements Closeable {
     }
 
     /**
-     * Opens an index, after converting it if release 0.1.0 wrote it. Its index files are resident as far as they fit in half
+     * Opens an index, after converting it if release 0.1.0 wrote it. Its resident indexes take at most half
      * of the maximum heap size.
      */
     public static LocalIndex open(Path directory) throws IOException {

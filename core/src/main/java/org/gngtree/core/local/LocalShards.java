@@ -2,11 +2,11 @@ package org.gngtree.core.local;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
@@ -26,15 +28,20 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
 
 /**
- * The open shards of a local index. Index files are resident as far as they fit in the memory budget; each of the others
- * is read for every query that needs it. Thread-safe.
+ * The open shards of a local index. Indexes are resident, and their codes are paged out as far as the memory budget requires. An
+ * index that does not fit even then is read for every query that needs it. Thread-safe.
  */
 final class LocalShards implements Closeable {
     private final Path directory;
     private final Manifest manifest;
     private final ShardRouter router;
     private final List<RowFile> rowFiles = new ArrayList<>();
-    private final Map<Integer, ShardIndex> residentIndexes = new HashMap<>();
+
+    /** The indexes of the first shards. */
+    private final List<ShardIndex> residentIndexes = new ArrayList<>();
+
+    /** The index files of the first shards, whose codes are paged out. */
+    private final List<ByteSource> pagedFiles = new ArrayList<>();
     /** Limits the index files that queries have read at once to half of the memory budget. */
     private final Semaphore readPermits;
 
@@ -51,10 +58,8 @@ final class LocalShards implements Closeable {
                         manifest.getUpperTree().getDimension(),
                         manifest.getUpperTree().getParameters().leafSize());
                 maxIndexBytes = Math.max(maxIndexBytes, indexBytes);
-                if (indexBytes <= freeBytes) {
-                    ShardIndex index = readIndex(shard);
-                    residentIndexes.put(shard, index);
-                    freeBytes -= index.getMemoryBytes();
+                if (residentIndexes.size() == shard) {
+                    freeBytes = tryAddIndex(readIndex(shard), freeBytes);
                 }
                 rowFiles.add(new LocalShard(directory, shard).openRowFile(manifest.getSummary(shard)));
             }
@@ -65,6 +70,35 @@ final class LocalShards implements Closeable {
         readPermits = new Semaphore(Math.clamp(memoryBytes / 2 / maxIndexBytes, 1, Integer.MAX_VALUE));
     }
 
+    /** Makes the next shard's {@code index} resident if paging out codes makes it fit, and returns the remaining {@code freeBytes}. */
+    private long tryAddIndex(ShardIndex index, long freeBytes) throws IOException {
+        residentIndexes.add(index);
+        long remainingBytes = freeBytes - index.getMemoryBytes();
+        while (remainingBytes < 0 && pagedFiles.size() < residentIndexes.size()) {
+            remainingBytes += pageOutNextIndex();
+        }
+        return remainingBytes < 0
+                ? remainingBytes + residentIndexes.removeLast().getMemoryBytes()
+                : remainingBytes;
+    }
+
+    private long pageOutNextIndex() throws IOException {
+        int shard = pagedFiles.size();
+        Path path = LocalIndex.getIndexPath(directory, shard);
+        ByteSource source = FileByteSource.open(path);
+        pagedFiles.add(source);
+        return residentIndexes.get(shard).pageOutCodes(reader -> {
+            try {
+                LocalShard.nameDamagedFile(path, _ -> {
+                    reader.readFrom(source);
+                    return true;
+                });
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        });
+    }
+
     boolean areAllResident() {
         return residentIndexes.size() == rowFiles.size();
     }
@@ -73,7 +107,7 @@ final class LocalShards implements Closeable {
     Hits searchShards(BitSet shards, Query query, double bound) throws IOException {
         SortedMap<Integer, ShardIndex> resident = new TreeMap<>();
         shards.stream()
-                .filter(residentIndexes::containsKey)
+                .filter(shard -> shard < residentIndexes.size())
                 .forEach(shard -> resident.put(shard, residentIndexes.get(shard)));
         Hits hits = searchIndexes(resident, query, bound);
         BitSet remaining = (BitSet) shards.clone();
@@ -116,8 +150,12 @@ final class LocalShards implements Closeable {
         };
         ScopedQuery task =
                 ScopedQuery.create(List.copyOf(indexes.values()), query, bound).withRouter(router, shards);
-        return Objects.requireNonNull(
-                SharedScan.run(List.of(task), store).getFirst().hits());
+        try {
+            return Objects.requireNonNull(
+                    SharedScan.run(List.of(task), store).getFirst().hits());
+        } catch (UncheckedIOException exception) {
+            throw exception.getCause();
+        }
     }
 
     private ShardIndex readIndex(int shard) throws IOException {
@@ -127,6 +165,9 @@ final class LocalShards implements Closeable {
     @Override
     public void close() throws IOException {
         for (RowFile file : rowFiles) {
+            file.close();
+        }
+        for (ByteSource file : pagedFiles) {
             file.close();
         }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.io.SectionReader;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one segment: {@link ExactRows} for some leaves, and one {@link CodeSegment} for all others. A code index
- * counts the rows of the latter. Immutable.
+ * counts the rows of the latter. Thread-safe.
  */
 public final class IndexSegment {
     static final byte CODED_LEAF = 0;
@@ -29,7 +30,8 @@ public final class IndexSegment {
     /** The code index after each coded leaf. */
     private final int[] endCodeIndexes;
 
-    private final long memoryBytes;
+    private final long codePosition;
+    private final long exactLeafBytes;
 
     /** Reads the two frames of {@code span}. */
     IndexSegment(SectionReader reader, CodeBasis basis, SegmentSpan span) throws IOException {
@@ -42,6 +44,7 @@ public final class IndexSegment {
                 codedLeaves.add(leaf);
             }
         }
+        codePosition = reader.getPayloadPosition();
         byte[] codeBytes = reader.readFrame();
         codes = codedLeaves.isEmpty() ? null : CodeSegment.fromBytes(basis, codeBytes);
         endRows = codedLeaves.stream().mapToInt(IndexNode::getEndRow).toArray();
@@ -49,9 +52,7 @@ public final class IndexSegment {
         for (int leaf = 1; leaf < endCodeIndexes.length; leaf++) {
             endCodeIndexes[leaf] += endCodeIndexes[leaf - 1];
         }
-        memoryBytes = leafBytes.capacity()
-                + exactLeaves.size() * estimateLeafOverheadBytes(basis.getDimension())
-                + (codes == null ? 0 : codes.getMemoryBytes());
+        exactLeafBytes = leafBytes.capacity() + exactLeaves.size() * estimateLeafOverheadBytes(basis.getDimension());
     }
 
     /** Returns the leaves that are stored exactly, in row order. The list must not be modified. */
@@ -92,7 +93,13 @@ public final class IndexSegment {
     }
 
     long getMemoryBytes() {
-        return memoryBytes;
+        return exactLeafBytes + (codes == null ? 0 : codes.getMemoryBytes());
+    }
+
+    void pageOutCodes(CodeFile file) {
+        if (codes != null) {
+            codes.pageOutColumns(file, codePosition);
+        }
     }
 
     /** Covers the objects of an {@link ExactLeaf}, and the column offset of each axis. */

@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.io.SectionReader;
 
-/** One subtree of a {@link ShardIndex}. Immutable. */
+/** One subtree of a {@link ShardIndex}. Thread-safe. */
 public final class IndexSubtree {
     /** The heap size of a node's objects without the contents of their arrays. */
     static final int NODE_OVERHEAD_BYTES = 160;
@@ -21,7 +22,7 @@ public final class IndexSubtree {
     private final SegmentSpan span;
     private final int[] segmentStarts;
     private final List<IndexSegment> segments = new ArrayList<>();
-    private final long memoryBytes;
+    private final long nodeAndIdBytes;
 
     /** Reads the frames that {@link IndexSubtreeWriter} wrote. */
     IndexSubtree(SectionReader reader, CodeBasis basis, int dimension, int firstRow) throws IOException {
@@ -35,10 +36,8 @@ public final class IndexSubtree {
         }
         ByteBuffer ball = Buffers.wrap(reader.readFrame());
         region = new Region(root.box(), Buffers.getFloats(ball, dimension), ball.getDouble());
-        memoryBytes = segments.stream().mapToLong(IndexSegment::getMemoryBytes).sum()
-                + nodeBytes.length
-                + NODE_OVERHEAD_BYTES * root.streamNodes().count()
-                + ids.getBytes().length;
+        nodeAndIdBytes =
+                nodeBytes.length + NODE_OVERHEAD_BYTES * root.streamNodes().count() + ids.getBytes().length;
     }
 
     public IndexNode getRoot() {
@@ -66,6 +65,11 @@ public final class IndexSubtree {
     }
 
     long getMemoryBytes() {
-        return memoryBytes;
+        return nodeAndIdBytes
+                + segments.stream().mapToLong(IndexSegment::getMemoryBytes).sum();
+    }
+
+    void pageOutCodes(CodeFile file) {
+        segments.forEach(segment -> segment.pageOutCodes(file));
     }
 }

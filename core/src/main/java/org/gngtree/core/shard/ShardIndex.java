@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
@@ -14,7 +15,7 @@ import org.gngtree.core.io.SectionReader;
 
 /**
  * The verified content of an index file, held on the heap. A row index counts the shard's rows in subtree order, then in
- * leaf order, with ids ascending within a leaf. Immutable.
+ * leaf order, with ids ascending within a leaf. Thread-safe.
  */
 public final class ShardIndex {
     private final int dimension;
@@ -22,7 +23,8 @@ public final class ShardIndex {
     private final List<IndexSubtree> subtrees;
     private final int[] subtreeStarts;
     private final ShardSummary summary;
-    private final long memoryBytes;
+    private volatile long memoryBytes;
+    private volatile boolean isPagedOut;
 
     private ShardIndex(int dimension, CodeBasis basis, List<IndexSubtree> subtrees, ShardSummary summary) {
         this.dimension = dimension;
@@ -32,7 +34,11 @@ public final class ShardIndex {
         subtreeStarts = subtrees.stream()
                 .mapToInt(subtree -> subtree.getRoot().firstRow())
                 .toArray();
-        memoryBytes = basis.getMemoryBytes()
+        memoryBytes = sumMemoryBytes();
+    }
+
+    private long sumMemoryBytes() {
+        return basis.getMemoryBytes()
                 + subtrees.stream().mapToLong(IndexSubtree::getMemoryBytes).sum();
     }
 
@@ -93,6 +99,25 @@ public final class ShardIndex {
     /** Returns the approximate heap size. */
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /**
+     * Frees the codes, which normally take 6/7 of the memory, and returns the freed bytes. Searches then read and verify the pages that they need.
+     *
+     * @param file the file that this index was read from
+     */
+    public synchronized long pageOutCodes(CodeFile file) {
+        long previousBytes = memoryBytes;
+        if (!isPagedOut) {
+            isPagedOut = true;
+            subtrees.forEach(subtree -> subtree.pageOutCodes(file));
+            memoryBytes = sumMemoryBytes();
+        }
+        return previousBytes - memoryBytes;
+    }
+
+    public boolean isPagedOut() {
+        return isPagedOut;
     }
 
     public long getId(int row) {

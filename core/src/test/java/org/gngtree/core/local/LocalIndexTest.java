@@ -61,6 +61,18 @@ class LocalIndexTest {
                 .hasMessageContaining("rows-00000");
     }
 
+    @Test
+    void namesAnIndexFileThatIsDamagedAfterItsCodesArePagedOut() throws IOException {
+        writeIndex(3000);
+        try (LocalIndex index = new LocalIndex(directory, 50_000)) {
+            Path path = LocalIndex.getIndexPath(directory, 0);
+            Files.write(path, new byte[(int) Files.size(path)]);
+            assertThatThrownBy(() -> index.search(new Query.Knn(new float[6], 3000), 1))
+                    .isInstanceOf(CorruptDataException.class)
+                    .hasMessageContaining("index-00000: the codes at position");
+        }
+    }
+
     private RowBlock writeIndex(int rowCount) throws IOException {
         RowBlock rows = TestIndex.generateRows(InputKind.LATTICE, rowCount, 6);
         TestIndex index = TestIndex.build(rows, 32, 300);

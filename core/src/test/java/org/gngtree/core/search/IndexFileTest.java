@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.InputKind;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.TestIndex;
@@ -18,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An index file is read whole, so every damage must be detected when it is opened, and later damage has no effect. */
+/** An index file is read whole, so every damage must be detected when it is opened, and later damage must not change an answer. */
 class IndexFileTest {
     private static final int ROW_COUNT = 150;
     private static final int DIMENSION = 5;
@@ -65,6 +68,34 @@ class IndexFileTest {
         Arrays.fill(file, (byte) 0);
 
         search.checkQuery(new Query.Knn(new float[DIMENSION], 3));
+    }
+
+    /** The dimensions give a partial stage, a packed one, and two groups. The last tile is partial. */
+    @ParameterizedTest
+    @CsvSource({"CLUSTERS,5", "LOW_RANK,50", "LOW_RANK,64", "CLUSTERS,100"})
+    void pagedOutCodesGiveExactAnswersUntilTheirFileIsDamaged(InputKind kind, int dimension) throws IOException {
+        RowBlock rows = TestIndex.generateRows(kind, 5000, dimension);
+        byte[] file =
+                TestSearch.writeFile(TestIndex.build(rows, 256, 5000).subtrees().getFirst());
+        ShardIndex index = TestSearch.openFile(file);
+        long freedBytes = index.pageOutCodes(reader -> {
+            try {
+                reader.readFrom(new ArrayByteSource(file));
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        });
+        assertThat(freedBytes).isGreaterThan(5000L * dimension * 6 / Byte.SIZE);
+        TestSearch search = new TestSearch(rows, List.of());
+        search.shards.add(index);
+        QueryGenerator generator = new QueryGenerator(new SplittableRandom(1), kind, rows);
+        for (int trial = 0; trial < 100; trial++) {
+            search.checkQuery(generator.generateQuery());
+        }
+
+        file[file.length - 5000] ^= 1;
+        assertThatThrownBy(() -> search.checkQuery(new Query.Knn(new float[dimension], 5000)))
+                .hasRootCauseInstanceOf(CorruptDataException.class);
     }
 
     @ParameterizedTest

@@ -26,6 +26,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.shard.ShardIndex;
 
 /**
@@ -36,11 +37,14 @@ import org.gngtree.core.shard.ShardIndex;
  * Its other replicas, the standby indexes, are loaded while they leave room for the next version, and otherwise on demand.
  * They are evicted first, so hedged calls do not displace what the worker's own calls need.
  *
- * <p>An index that does not fit serves only the searches that waited for it, and is then dropped. Evicting the least recently used
- * one instead would make queries that need more than the cache reread every file. See journal/worker-memory.md.
+ * <p>An index that does not fit has its codes paged out. If it does not fit even then, it serves only the searches that waited for it.
+ * Evicting the least recently used one instead would make queries that need more than the cache reread every file. See journal/worker-memory.md.
  */
 public final class ShardCache {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The codes of an index that is unused for this long give way to those of one in use. */
+    private static final Duration CODE_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     /** The share of the budget up to which standby indexes are loaded in advance. */
     private static final double STANDBY_LOAD_SHARE = 0.65;
@@ -57,6 +61,7 @@ public final class ShardCache {
     private final NodeContext node;
     private final BlobStore store;
     private final ShardRoles roles;
+    private final Function<String, CodeFile> codeFiles;
     private final long budgetBytes;
     private final MemoryBudget.Reservation reservation;
     private final Memoizer<String, Boolean> preloads = new Memoizer<>();
@@ -70,7 +75,8 @@ public final class ShardCache {
     private final Map<String, Entry> entries = new TreeMap<>();
     private final AtomicLong residentBytes = new AtomicLong();
 
-    public ShardCache(NodeContext node, BlobStore store, ShardRoles roles) {
+    public ShardCache(NodeContext node, BlobStore store, ShardRoles roles, Function<String, CodeFile> codeFiles) {
+        this.codeFiles = codeFiles;
         this.roles = roles;
         this.node = node;
         this.store = store;
@@ -111,7 +117,7 @@ public final class ShardCache {
 
     /** Loads index {@code name} as background work, if it fits without evicting one that queries use. */
     void preloadShard(String name) {
-        preloads.computeShared(name, () -> isResident(name) || tryPreload(name));
+        preloads.computeShared(name, () -> matchesEntry(name, entry -> !entry.shard.isPagedOut()) || tryPreload(name));
     }
 
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
@@ -136,6 +142,9 @@ public final class ShardCache {
         boolean isPreferred = roles.isPreferred(name);
         if (isPreferred) {
             evictIdleStandbyEntries(byteCount);
+            if (matchesEntry(name, entry -> !isIdle(entry))) {
+                pageOutEntries(entry -> isUnusedFor(entry, CODE_IDLE_TIMEOUT), () -> !fitsShare(byteCount, 1));
+            }
         }
         return fitsShare(byteCount, isPreferred ? 1 : STANDBY_LOAD_SHARE)
                 && Tasks.tryAction(
@@ -171,7 +180,7 @@ public final class ShardCache {
             }
             boolean fits = makeRoom(name);
             Entry entry = loadEntry(name, Scheduler.WorkClass.EXPENSIVE_QUERY);
-            if (fits) {
+            if (fits || makeRoomWithoutCodes(entry)) {
                 return insertEntry(entry);
             }
             isTransient = true;
@@ -198,17 +207,19 @@ public final class ShardCache {
         }
     }
 
-    /** Returns a lease of {@code entry}, or of the one that a concurrent load has inserted. */
+    /** Returns a lease of {@code entry}, which replaces a paged-out one, or of the one that a concurrent load has inserted. */
     private Lease insertEntry(Entry entry) {
         Lease lease;
+        Entry dropped;
         synchronized (this) {
-            Entry existing = entries.putIfAbsent(entry.name, entry);
-            if (existing == null) {
-                return new Lease(entry);
-            }
-            lease = new Lease(existing);
+            Entry existing = entries.get(entry.name);
+            boolean isInserted = existing == null || existing.shard.isPagedOut();
+            dropped = isInserted ? entries.put(entry.name, entry) : entry;
+            lease = tryAcquireShard(entry.name).orElseThrow();
         }
-        addResidentBytes(-entry.shard.getMemoryBytes());
+        if (dropped != null) {
+            releaseBytesAbove(dropped, 0);
+        }
         return lease;
     }
 
@@ -220,14 +231,28 @@ public final class ShardCache {
         if (roles.isPreferred(name)) {
             evictEntries(entry -> !roles.isPreferred(entry.name), lacksRoom);
         }
+        return !lacksRoom.getAsBoolean();
+    }
+
+    /** Pages out the codes of {@code loaded}, and those of as many others as necessary. Returns whether it then fits. */
+    private boolean makeRoomWithoutCodes(Entry loaded) {
+        pageOutEntry(loaded);
+        BooleanSupplier lacksRoom = () -> exceedsCapacity(loaded.shard.getMemoryBytes());
+        pageOutEntries(
+                entry -> roles.isPreferred(loaded.name) || !roles.isPreferred(entry.name) || isIdle(entry), lacksRoom);
         evictEntries(this::isIdle, lacksRoom);
         return !lacksRoom.getAsBoolean();
     }
 
+    private boolean exceedsCapacity(long addedBytes) {
+        return sumEntryBytes() + addedBytes > node.memory().getShardCacheCapacity();
+    }
+
     private void returnBorrowedMemory() {
-        BooleanSupplier exceedsCapacity = () -> sumEntryBytes() > node.memory().getShardCacheCapacity();
+        BooleanSupplier exceedsCapacity = () -> exceedsCapacity(0);
         if (exceedsCapacity.getAsBoolean()) {
             evictEntries(entry -> !roles.isPreferred(entry.name), exceedsCapacity);
+            pageOutEntries(_ -> true, exceedsCapacity);
             evictEntries(_ -> true, exceedsCapacity);
         }
     }
@@ -242,9 +267,28 @@ public final class ShardCache {
     private void evictEntries(Predicate<Entry> filter, BooleanSupplier condition) {
         for (Entry entry : listEntriesByLastUse()) {
             if (condition.getAsBoolean() && filter.test(entry) && removeUnusedEntry(entry)) {
-                addResidentBytes(-entry.shard.getMemoryBytes());
+                releaseBytesAbove(entry, 0);
             }
         }
+    }
+
+    /** Like {@link #evictEntries}, but frees only the codes, also of entries in use. */
+    private void pageOutEntries(Predicate<Entry> filter, BooleanSupplier condition) {
+        for (Entry entry : listEntriesByLastUse()) {
+            if (!entry.shard.isPagedOut() && condition.getAsBoolean() && filter.test(entry)) {
+                pageOutEntry(entry);
+            }
+        }
+    }
+
+    private void pageOutEntry(Entry entry) {
+        entry.shard.pageOutCodes(codeFiles.apply(entry.name));
+        releaseBytesAbove(entry, entry.shard.getMemoryBytes());
+    }
+
+    /** Counts at most {@code byteCount} for {@code entry} from now on. */
+    private void releaseBytesAbove(Entry entry, long byteCount) {
+        addResidentBytes(Math.min(0, byteCount - entry.countedBytes.getAndAccumulate(byteCount, Math::min)));
     }
 
     private synchronized List<Entry> listEntriesByLastUse() {
@@ -263,12 +307,17 @@ public final class ShardCache {
         return entry.leaseCount == 0 && entries.remove(entry.name, entry);
     }
 
-    private synchronized boolean isResident(String name) {
-        return entries.containsKey(name);
+    private synchronized boolean matchesEntry(String name, Predicate<Entry> filter) {
+        Entry entry = entries.get(name);
+        return entry != null && filter.test(entry);
     }
 
-    private synchronized boolean isIdle(Entry entry) {
-        return node.tasks().hasElapsed(entry.lastUseNanoTime, IDLE_TIMEOUT);
+    private boolean isIdle(Entry entry) {
+        return isUnusedFor(entry, IDLE_TIMEOUT);
+    }
+
+    private synchronized boolean isUnusedFor(Entry entry, Duration duration) {
+        return node.tasks().hasElapsed(entry.lastUseNanoTime, duration);
     }
 
     private boolean fitsShare(long addedBytes, double share) {
@@ -324,7 +373,7 @@ public final class ShardCache {
                 isDropped = entry.isTransient && entry.leaseCount == 0;
             }
             if (isDropped) {
-                addResidentBytes(-entry.shard.getMemoryBytes());
+                releaseBytesAbove(entry, 0);
                 demandPermits.release();
             }
         }
@@ -334,6 +383,7 @@ public final class ShardCache {
     private static final class Entry {
         private final String name;
         private final ShardIndex shard;
+        private final AtomicLong countedBytes;
 
         /** Whether the entry is outside the cache, and holds a permit until its last lease ends. */
         private boolean isTransient;
@@ -344,6 +394,7 @@ public final class ShardCache {
         Entry(String name, ShardIndex shard) {
             this.name = name;
             this.shard = shard;
+            this.countedBytes = new AtomicLong(shard.getMemoryBytes());
         }
     }
 }
