@@ -97,6 +97,30 @@ the few nodes on its way to the seed. Resident size in relation to the file, for
 The estimate was 1.25 throughout. It now assumes as many leaves as the file can hold. Its excess costs little, because the actual size replaces it
 after each load.
 
+**5. Codes are paged out.** Changes 1 to 4 left the first three cases up to 20 times slower than 0.1.0, because every query reread and parsed
+whole files. The plan was to read single segments, which have a checksum in the file. But a segment has up to 1.6 MB, and a scan often needs only its
+first stage, for the tiles that pass their block boxes. So I did not build that, and paged by stage and tile instead, 16 KiB each. Their checksums are
+computed from the verified heap copy when it is freed, which leaves the file format as it is. Mapping the file would have had no checksums.
+
+| Case, after the first queries | 0.1.0 | Changes 1 to 4 | With paging | Its first query |
+|---|---|---|---|---|
+| 12M rows: kNN at the origin; batch; box on two axes | 0.1; 1.0; 0.08 s | 0.8-7.4; 2.6; 0.7 s | 0.1-0.25; 0.7; 0.19 s | 1.7 s |
+| Survivor: the same | 0.1; 1.1; 0.12 s | 0.8; 2.7; 0.6 s | 0.1; 1.3; 0.17 s | 1.5 s |
+| Two versions | 0.03-0.36 s | 0.2-3.1 s | 0.06-0.27 s | 2.5 s |
+
+A local index of 6M rows with a 160 MiB heap, so four times its cache; 150 kNN queries at stored rows, one thread, files in the page cache. Mean
+milliseconds per query, including compilation; the three runs of 0.1.0 and of paging alternated:
+
+| Rows | 0.1.0 | 0.2.0 | With paging |
+|---|---|---|---|
+| `skewed` | 25, 25, 29; median 2 | 52; median 40 | 8.9, 9.4, 9.7; median 3 |
+| `manifold` | 12, 14, 20; median 7 | 184; median 181 | 21, 23, 39; median 15 |
+
+`manifold` remains about 1.7 times slower than 0.1.0. I did not profile it; one row that reaches the packed stage needs all three pages of its tile.
+With everything resident, the indirection is within the noise: 11.0, 12.0 and 13.4 ms against 11.8, 12.5 and 12.6 ms.
+
 ## Untried
+
+Keeping the first stage of paged-out codes resident. Paging out in the background before the first query.
 
 Codes off the heap. [direct-io.md](direct-io.md) later replaced the shrinking heap, and found collector settings that do matter.
