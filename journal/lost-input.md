@@ -41,7 +41,7 @@ One run on a shared 32-core machine: 6 workers, 8 million rows of 64 dimensions 
 | Retiring a version: processor time of all nodes | 4.8 s in 10 s, against 2.4 s in the idle 12 s before |
 | Retiring a version: until the row files are gone | 67 s, of which 60 s are the deletion delay |
 
-Simulated: seeds 1 to 998 pass with the new fault `CHUNK_LOSS`.
+Simulated: seeds 1 to 1,998 pass, in which the new fault `CHUNK_LOSS` destroys 814 chunks.
 
 ## What failed
 

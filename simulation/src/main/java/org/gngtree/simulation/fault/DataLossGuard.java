@@ -75,7 +75,7 @@ final class DataLossGuard {
     /** Returns whether a destroyed chunk still awaits its restoration. */
     boolean hasLostChunk() {
         return destroyedChunkNames.stream()
-                .map(cluster.getCommittedCatalog().blobs()::get)
+                .map(name -> cluster.getCommittedCatalog().blobs().get(name))
                 .anyMatch(blob -> blob != null
                         && blob.replicas().stream().noneMatch(replica -> cluster.hasIntactFile(replica, blob.name())));
     }
