@@ -99,7 +99,7 @@ final class FailureDetector {
                 && nanoTime - repairResumeNanoTime >= 0;
     }
 
-    private long getSilenceNanos(String name, long nanoTime) {
+    long getSilenceNanos(String name, long nanoTime) {
         ReceivedHeartbeat received = heartbeats.get(name);
         return nanoTime - (received == null ? startNanoTime : received.nanoTime());
     }

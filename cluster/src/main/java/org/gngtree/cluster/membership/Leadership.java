@@ -39,6 +39,7 @@ public final class Leadership {
     private final long leaderId;
     private final HistoryGuard historyGuard;
     private final FailureDetector failureDetector;
+    private final HeartbeatPoller heartbeatPoller;
     private final UpdateThrottle updateThrottle;
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
@@ -55,6 +56,7 @@ public final class Leadership {
                 node, epoch, stateMachine::getCatalog, () -> awaitLog(log.awaitReadBarrier()), this::commitCommand);
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
+        this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
     }
 
@@ -161,8 +163,9 @@ public final class Leadership {
         return appendCommand(command);
     }
 
-    /** Recomputes the set of unresponsive nodes that sync replies carry. */
+    /** Polls the late nodes, and recomputes the set of unresponsive nodes that sync replies carry. */
     public void updateTimedOutNodes() {
+        heartbeatPoller.startPolls(getCatalog().members().values());
         failureDetector.checkTimeouts(
                 getCatalog().members().keySet(), node.scheduler().getNanoTime());
     }

@@ -1,17 +1,16 @@
 package org.gngtree.cluster.node;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
-import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.label.LabelStore;
-import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.CatalogGossip;
-import org.gngtree.cluster.membership.Heartbeat;
+import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
@@ -117,7 +116,9 @@ public final class ClusterNode {
             }
             reconciler.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
-            node.scheduler().startThread(this::sendHeartbeats);
+            // A worker with a hung disk counts as down: builds avoid it, and its replicas are recreated.
+            new HeartbeatSender(node, () -> diskProbe.isHung() ? Optional.empty() : Optional.of(reconciler.getReport()))
+                    .start();
             new CatalogGossip(node).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
@@ -151,23 +152,5 @@ public final class ClusterNode {
 
     private void startMaintenance(String description, Runnable action) {
         node.tasks().repeatWhile(description, () -> true, MAINTENANCE_INTERVAL, action);
-    }
-
-    /** A coordinator keeps the shortest interval, because the leader's builds use the view of its own node. */
-    private void sendHeartbeats() {
-        while (true) {
-            // The leader then treats this worker as down: builds avoid it, and its replicas are recreated.
-            if (!diskProbe.isHung()) {
-                Tasks.tryAction("Sending a heartbeat", this::sendHeartbeat);
-            }
-            node.tasks()
-                    .sleep(coordinator == null ? node.catalogClient().getHeartbeatInterval() : Heartbeat.MIN_INTERVAL);
-        }
-    }
-
-    private void sendHeartbeat() {
-        CatalogClient catalogClient = node.catalogClient();
-        catalogClient.sendHeartbeat(reconciler.getReport());
-        catalogClient.registerNode(new Registration(node.self(), node.getTaskSlotCount()));
     }
 }

@@ -28,6 +28,7 @@ public record RpcMethod<Q, R>(
     /** Selects the traffic class, and the category under which a build's traffic is reported. */
     public enum Purpose {
         CONTROL(Transport.TrafficClass.INTERACTIVE),
+        LIVENESS(Transport.TrafficClass.LIVENESS),
         QUERY(Transport.TrafficClass.INTERACTIVE),
         LARGE_QUERY(Transport.TrafficClass.BULK),
         STATISTICS(Transport.TrafficClass.BULK),

@@ -33,7 +33,9 @@ public interface Transport {
     /** Traffic classes use separate connections, so that a query never queues behind a bulk transfer. */
     enum TrafficClass {
         INTERACTIVE,
-        BULK
+        BULK,
+        /** Carries nothing but polls of heartbeats, so that its thread has no backlog. */
+        LIVENESS
     }
 
     /** Receives requests on a transport thread, so it must not block. Its future never completes exceptionally. */

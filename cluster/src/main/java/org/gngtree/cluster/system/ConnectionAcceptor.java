@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class ConnectionAcceptor implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
-    /** Holds a connection from each of 1,000 peers on both traffic classes. Linux caps it at {@code net.core.somaxconn}. */
+    /** Holds a connection from each of 1,000 peers on all traffic classes. Linux caps it at {@code net.core.somaxconn}. */
     private static final int BACKLOG = 4096;
 
     private static final int CLASS_CODE_TIMEOUT_MILLIS = 10_000;

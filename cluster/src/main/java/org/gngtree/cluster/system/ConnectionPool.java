@@ -42,8 +42,12 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         this.admission = admission;
         this.dispatcher = dispatcher;
         this.resolver = resolver;
-        int threadCount = Math.clamp(
-                Runtime.getRuntime().availableProcessors() / 4, 1, trafficClass == Transport.TrafficClass.BULK ? 8 : 2);
+        int maxThreadCount = switch (trafficClass) {
+            case INTERACTIVE -> 2;
+            case BULK -> 8;
+            case LIVENESS -> 1;
+        };
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, maxThreadCount);
         String namePrefix = trafficClass.name().toLowerCase(Locale.ROOT) + "-io-";
         this.threads = IntStream.range(0, threadCount)
                 .mapToObj(index -> NetworkThread.start(namePrefix + index, options.receiveBudgetBytes() / threadCount))
@@ -55,6 +59,7 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         return switch (trafficClass) {
             case INTERACTIVE -> (byte) 0xA1;
             case BULK -> (byte) 0xA2;
+            case LIVENESS -> (byte) 0xA3;
         };
     }
 

@@ -32,6 +32,8 @@ import org.gngtree.cluster.runtime.Transport.TrafficClass;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs transports on loopback sockets. A raw socket stands in for a peer that is paused or misbehaves. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -207,8 +209,10 @@ class NettyTransportTest {
         assertThat(pendingReply.join()).isEqualTo(MESSAGE);
     }
 
-    @Test
-    void servesInteractiveTrafficWhileBulkTrafficIsBlocked() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"INTERACTIVE, BULK", "LIVENESS, INTERACTIVE"})
+    void servesOneTrafficClassWhileAnotherIsBlocked(TrafficClass servedClass, TrafficClass blockedClass)
+            throws IOException {
         CompletableFuture<Void> blocked = new CompletableFuture<>();
         CompletableFuture<Void> released = new CompletableFuture<>();
         Node client = startNode(LONG_TIMEOUT, ECHO);
@@ -219,11 +223,10 @@ class NettyTransportTest {
             }
             return CompletableFuture.completedFuture(request);
         });
-        client.call(server, TrafficClass.BULK, new byte[0]);
+        client.call(server, blockedClass, new byte[0]);
         blocked.join();
 
-        assertThat(client.call(server, TrafficClass.INTERACTIVE, MESSAGE).join())
-                .isEqualTo(MESSAGE);
+        assertThat(client.call(server, servedClass, MESSAGE).join()).isEqualTo(MESSAGE);
         released.complete(null);
     }
 
