@@ -57,11 +57,11 @@ class BusyQueueTest {
             SimulatedDisk disk =
                     scripted.listHolders(labels).getLast().getMachine().getDisk();
             disk.getFiles().get(labels.name()).invertByte((int) labels.size() / 2);
-            assertThat(countIntactCopies(labels)).isEqualTo(2);
+            assertThat(countIntactReplicas(labels)).isEqualTo(2);
 
-            buildWhile(() -> countIntactCopies(labels) < 3, Duration.ofMinutes(3));
+            buildWhile(() -> countIntactReplicas(labels) < 3, Duration.ofMinutes(3));
 
-            assertThat(countIntactCopies(labels)).isEqualTo(3);
+            assertThat(countIntactReplicas(labels)).isEqualTo(3);
         });
     }
 
@@ -95,6 +95,13 @@ class BusyQueueTest {
     private long countQueuedBuilds() {
         return scripted.cluster.getCommittedCatalog().builds().values().stream()
                 .filter(build -> build.state() == BuildState.QUEUED)
+                .count();
+    }
+
+    /** Unlike {@link #countIntactCopies}, ignores the surplus copy that a retried upload can leave on another worker. */
+    private long countIntactReplicas(Blob blob) {
+        return scripted.listHolders(blob).stream()
+                .filter(node -> node.getMachine().getDisk().hasIntactFile(blob.name()))
                 .count();
     }
 
