@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
@@ -63,7 +64,13 @@ final class ControlPlaneBenchmark {
             long buildId = client.submitCommand(BuildCommands.SubmitBuild.fromRequest(
                     "key-" + versionIndex, DATASET, new BuildRequest(null, null, null), 0));
             measurePhase("progress", () -> reportProgress(buildId));
-            measurePhase("commit", () -> publishVersion(placement, buildId, shardCount));
+            BuildKey key = new BuildKey(buildId, 0);
+            // The first version has the shard files of release 0.1.0, which the leader then has converted.
+            IntFunction<String> shardNames = versionIndex == 0 ? key::getShardName : key::getIndexName;
+            measurePhase("commit", () -> publishVersion(placement, buildId, shardCount, shardNames));
+            if (versionIndex == 0) {
+                measurePhase("conversion", () -> waitUntil(workers::hasConvertedAllShards));
+            }
             client.submitCommand(new BuildCommands.FinishBuild(
                     buildId, BuildState.COMMITTED, Build.Outcome.createUncommitted(null)));
         }
@@ -118,12 +125,10 @@ final class ControlPlaneBenchmark {
         }
     }
 
-    private void publishVersion(Placement placement, long buildId, int shardCount) {
+    private void publishVersion(Placement placement, long buildId, int shardCount, IntFunction<String> shardNames) {
         List<Blob> shards = IntStream.range(0, shardCount)
-                .mapToObj(index -> createBlob(
-                        placement,
-                        new BuildKey(buildId, 0).getShardName(index),
-                        random.nextInt(50_000_000, 120_000_000)))
+                .mapToObj(index ->
+                        createBlob(placement, shardNames.apply(index), random.nextInt(50_000_000, 120_000_000)))
                 .toList();
         Blob manifest = createBlob(placement, new BuildKey(buildId, 0).getManifestName(), 1);
         client.submitCommand(new BuildCommands.PublishVersion(buildId, "digest", manifest, shards));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogUpdate;
 import org.gngtree.cluster.catalog.Registration;
@@ -22,6 +26,7 @@ import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.membership.LeaderMethods;
+import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.Tasks;
@@ -33,12 +38,15 @@ import org.gngtree.cluster.system.TransportOptions;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeConfiguration;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Workers that register, send heartbeats and follow the catalog, each on its own TLS connection. They share the decoded
- * catalogs, so that 1,000 of them fit one process. They all register the address of worker-0, which never replies.
+ * catalogs, so that 1,000 of them fit one process. They all register the address of worker-0, which replies only to a conversion.
  */
 final class EmulatedWorkers {
+    private static final Duration MIN_CONVERSION_DURATION = Duration.ofSeconds(4);
+
     private final SystemScheduler scheduler = new SystemScheduler();
     final Tasks tasks = new Tasks(scheduler);
 
@@ -67,7 +75,9 @@ final class EmulatedWorkers {
                 configuration.clusterId(), node.host() + ":0", node.host(), Map.of(), tls);
         new NettyTransport(TransportOptions.createDefault(
                         configuration.clusterId(), workerAddress, node.host(), Map.of(), tls))
-                .startListening((_, _) -> new CompletableFuture<>());
+                .startListening((method, request) -> method.equals("migration.convert")
+                        ? tasks.forkTask(() -> convertShard(request))
+                        : new CompletableFuture<>());
     }
 
     CatalogClient createClient(String nodeName) {
@@ -114,6 +124,10 @@ final class EmulatedWorkers {
                 .allMatch(worker -> worker.catalog.members().size() == memberCount && worker.timedOutNodes.isEmpty());
     }
 
+    boolean hasConvertedAllShards() {
+        return runningWorkers.getFirst().catalog.blobs().keySet().stream().noneMatch(BlobKind.SHARD::matchesName);
+    }
+
     boolean knowsStoppedWorkers() {
         return runningWorkers.stream().allMatch(worker -> worker.timedOutNodes.containsAll(stoppedNames));
     }
@@ -126,6 +140,22 @@ final class EmulatedWorkers {
                         maxSyncNanos.getAndSet(0) / 1e9,
                         maxTimedOutCount.getAndSet(0),
                         failureCount.getAndSet(0));
+    }
+
+    private byte[] convertShard(byte[] requestBytes) {
+        JsonNode request = Codec.createCbor(JsonNode.class).decoder().apply(requestBytes);
+        Worker worker = runningWorkers.get(Math.floorMod(scheduler.getRandomLong(), runningWorkers.size()));
+        while (!Tasks.tryAction(
+                "Updating the catalog",
+                () -> worker.awaitRevision(request.get("revision").asLong()))) {
+            failureCount.incrementAndGet();
+        }
+        Blob shard = worker.catalog.blobs().get(request.get("shardName").asString());
+        tasks.sleep(MIN_CONVERSION_DURATION.plusMillis(Math.floorMod(scheduler.getRandomLong(), 1000)));
+        String indexName = BlobNames.getSiblingName(shard.name(), BlobKind.INDEX);
+        return Codec.createCbor(Blob.class)
+                .encoder()
+                .apply(new Blob(indexName, shard.size() / 4, shard.checksum(), shard.replicas(), 0));
     }
 
     private Catalog applyUpdate(Catalog base, CatalogUpdate update) {

@@ -20,7 +20,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
-import org.gngtree.cluster.catalog.ReplaceShard;
+import org.gngtree.cluster.catalog.ReplaceShards;
 import org.gngtree.simulation.check.FileMonitor;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -122,7 +122,9 @@ class MigrationTest {
             buildVersion();
             stopAndDowngrade();
             Blob chunk = scripted.findFirstChunk();
-            for (SimulatedNode holder : scripted.listHolders(chunk)) {
+            // A retried upload can have left a copy on a fourth worker.
+            for (SimulatedNode holder :
+                    cluster.listNodes(node -> node.getMachine().getDisk().hasIntactFile(chunk.name()))) {
                 var disk = holder.getMachine().getDisk();
                 if (isDeleted) {
                     disk.destroyFile(chunk.name());
@@ -146,6 +148,22 @@ class MigrationTest {
         });
     }
 
+    /** Every node receives every log entry, so one entry per shard overloads the leader of a large cluster. */
+    @Test
+    void conversionsShareLogEntries() {
+        scripted.runScenario(() -> {
+            buildVersion();
+            buildVersion();
+            stopAndDowngrade();
+            int shardCount = listShards().size();
+            long startRevision = cluster.getCommittedCatalog().revision();
+
+            checkConverted();
+
+            assertThat(cluster.getCommittedCatalog().revision() - startRevision).isLessThanOrEqualTo(shardCount / 3);
+        });
+    }
+
     @Test
     void latestVersionIsConvertedFirst() {
         scripted.runScenario(() -> {
@@ -154,8 +172,8 @@ class MigrationTest {
             stopAndDowngrade();
             List<Long> convertedBuildIds = new ArrayList<>();
             observeCommits(command -> {
-                if (command instanceof ReplaceShard(Blob index)) {
-                    convertedBuildIds.add(BlobNames.getOwnerId(index.name()));
+                if (command instanceof ReplaceShards(List<Blob> indexes)) {
+                    indexes.forEach(index -> convertedBuildIds.add(BlobNames.getOwnerId(index.name())));
                 }
             });
             checkConverted();
@@ -329,7 +347,7 @@ class MigrationTest {
 
         @Override
         public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
-            if (command instanceof ReplaceShard) {
+            if (command instanceof ReplaceShards) {
                 countStep(leader, committed ? "commit" : "proposal");
             }
         }

@@ -32,6 +32,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
     @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
     @JsonSubTypes.Type(ReplaceShard.class),
+    @JsonSubTypes.Type(ReplaceShards.class),
     @JsonSubTypes.Type(PartialChunks.SetPartialChunk.class),
     @JsonSubTypes.Type(AgeHistory.class),
     @JsonSubTypes.Type(RequireRecovery.class)

@@ -21,7 +21,7 @@ final class HeartbeatPoller {
     static final RpcMethod<Boolean, Heartbeat> POLL = RpcMethod.define(
             "heartbeat.poll", RpcMethod.Purpose.LIVENESS, Duration.ofSeconds(5), Boolean.class, Heartbeat.class);
 
-    private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(500);
 
     /** Limits the TLS handshakes that one pass adds to the work of a new leader. */
     private static final int MAX_NEW_CONNECTION_COUNT = 10;

@@ -6,15 +6,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
-import org.gngtree.cluster.catalog.ReplaceShard;
+import org.gngtree.cluster.catalog.ReplaceShards;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
@@ -32,15 +35,37 @@ public final class ShardMigration {
     private final NodeContext node;
     private final Leadership leadership;
     private final Set<String> busyWorkers = ConcurrentHashMap.newKeySet();
+
+    /** The shards that are being converted, or whose index file waits for its commit. */
     private final Set<String> runningShardNames = ConcurrentHashMap.newKeySet();
+
+    private final Queue<Blob> uncommittedIndexes = new ConcurrentLinkedQueue<>();
 
     public ShardMigration(NodeContext node, Leadership leadership) {
         this.node = node;
         this.leadership = leadership;
     }
 
+    /** Commits the finished conversions and starts further ones. One thread calls this periodically. */
+    public void advanceMigration() {
+        commitConversions();
+        startConversions();
+    }
+
+    /** Uses one command, because every node receives every log entry from the leader. See journal/heartbeat-overload.md. */
+    private void commitConversions() {
+        List<Blob> indexes = List.copyOf(uncommittedIndexes);
+        if (!indexes.isEmpty()) {
+            leadership.commitCommand(new ReplaceShards(indexes));
+        }
+        for (Blob index : indexes) {
+            uncommittedIndexes.remove();
+            runningShardNames.remove(BlobNames.getSiblingName(index.name(), BlobKind.SHARD));
+        }
+    }
+
     /** Makes each idle worker go through its shards. It skips those that another replica has taken. */
-    public void startConversions() {
+    private void startConversions() {
         listShardsByWorker(leadership.getCatalog()).forEach((worker, shardNames) -> {
             if (busyWorkers.add(worker)) {
                 node.scheduler().startThread(() -> {
@@ -89,17 +114,21 @@ public final class ShardMigration {
         if (!leadership.isCurrent() || leadership.hasHeartbeatTimedOut(worker) || !runningShardNames.add(shardName)) {
             return Optional.empty();
         }
+        boolean isConverted = false;
         try {
-            Catalog catalog = leadership.getCatalog();
-            if (catalog.blobs().containsKey(shardName) && reportsFile(worker, shardName)) {
-                var request = new ShardConverter.Request(shardName, catalog.revision());
-                leadership.commitCommand(new ReplaceShard(ShardConverter.requestConversion(node, worker, request)));
+            Blob shard = leadership.getCatalog().blobs().get(shardName);
+            if (shard != null && reportsFile(worker, shardName)) {
+                // The worker usually has this revision, whereas the latest one would cost a call to the leader.
+                var request = new ShardConverter.Request(shardName, shard.placementRevision());
+                isConverted = uncommittedIndexes.add(ShardConverter.requestConversion(node, worker, request));
             }
             return Optional.empty();
         } catch (ApiException error) {
             return Optional.of(shardName + ": " + error.getMessage());
         } finally {
-            runningShardNames.remove(shardName);
+            if (!isConverted) {
+                runningShardNames.remove(shardName);
+            }
         }
     }
 

@@ -162,7 +162,7 @@ final class Coordinator {
                 "Converting shards",
                 isCurrent,
                 MAINTENANCE_INTERVAL,
-                new ShardMigration(node, leadership)::startConversions);
+                new ShardMigration(node, leadership)::advanceMigration);
         tasks.repeatWhile("Repairing input", isCurrent, MAINTENANCE_INTERVAL, repair::runPass);
         tasks.repeatWhile("Aborting stalled imports", isCurrent, MAINTENANCE_INTERVAL, supervisor::abortStalledImports);
         tasks.repeatWhile(
