@@ -132,9 +132,10 @@ class MissedActivationTest {
         return answer;
     }
 
+    /** Makes one attempt, because a retry could follow the outage and would then never end. */
     private long submitBuild(long seed) {
         BuildRequest request = new BuildRequest(seed, null, 64);
-        return client.callWithRetries("submit", api -> api.submitBuild(DATASET, request, "build-" + seed))
+        return client.callNode(workers.getLast(), api -> api.submitBuild(DATASET, request, null))
                 .id();
     }
 
