@@ -142,7 +142,7 @@ class SmallHeapTest {
     void bothVersionsStayResidentDuringARebuild() {
         ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
         scripted.runScenario(() -> {
-            importAndBuild(scripted, 13 * TENTH_HEAP_ROW_COUNT);
+            importAndBuild(scripted, 14 * TENTH_HEAP_ROW_COUNT);
             long buildId = submitBuild(scripted, 2, null);
             while (!scripted.builds.getStatus(buildId).state().isFinal()) {
                 requireAnswer(scripted, QueryRequest.createKnn(new float[2], 10));
