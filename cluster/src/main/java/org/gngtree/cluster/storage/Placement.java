@@ -90,7 +90,7 @@ public final class Placement {
         // These substitutes depend on the permutation alone, so that uneven zones add few copysets.
         Stream<String> spreadCandidates = streamCandidates(holders, sequenceNumber % PERMUTATION_COUNT, spreadZoneCount)
                 .distinct()
-                .limit(MAX_SPREAD_CANDIDATE_COUNT);
+                .limit(holders.isEmpty() ? 0 : MAX_SPREAD_CANDIDATE_COUNT);
         return Stream.concat(spreadCandidates, streamCandidates(holders, sequenceNumber, minZoneCount))
                 .filter(isEligible)
                 .findFirst();

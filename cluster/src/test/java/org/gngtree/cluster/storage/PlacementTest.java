@@ -30,6 +30,18 @@ class PlacementTest {
     }
 
     @Test
+    void spreadsTheFirstReplicaOfACoordinatorsFilesOverAllWorkers() {
+        Placement placement = new Placement(createWorkers(40, 3), 40);
+
+        assertThat(IntStream.range(0, 1000)
+                        .mapToObj(number -> placement
+                                .chooseTarget(List.of(), number, _ -> true)
+                                .orElseThrow())
+                        .distinct())
+                .hasSize(40);
+    }
+
+    @Test
     void usesFewCopysetsAndNoneWithinARangeOfNeighbouringNames() {
         Set<Set<String>> copysets = new HashSet<>(placeTwoBlobsPerWorker(400, 1));
 
