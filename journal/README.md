@@ -27,6 +27,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
 | | [zone-spread](zone-spread.md) | One zone per replica, and the choice of repair targets |
+| | [heartbeat-overload](heartbeat-overload.md) | Polling late heartbeats, and batching the commits of a conversion |
 | | [control-plane-scale](control-plane-scale.md) | Heartbeats, catalog updates and history at 1,000 workers |
 | | [disk-failures](disk-failures.md) | Detecting a disk that fails writes or hangs |
 | | [coordinator-rejoin](coordinator-rejoin.md) | Voting only after catching up |
