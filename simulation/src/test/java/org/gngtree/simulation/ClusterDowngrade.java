@@ -53,7 +53,10 @@ final class ClusterDowngrade {
                     files.put(BlobNames.getSiblingName(indexName, BlobKind.SHARD), TestFiles.createFile(shard));
                 }
             });
-            files.keySet().removeIf(name -> BlobKind.INDEX.matchesName(name) || BlobKind.ROWS.matchesName(name));
+            files.keySet()
+                    .removeIf(name -> BlobKind.INDEX.matchesName(name)
+                            || BlobKind.ROWS.matchesName(name)
+                            || BlobKind.CELLS.matchesName(name));
             disk.replaceFiles(files);
         }
         cluster.rewriteLog(command -> command instanceof BuildCommands.PublishVersion publish

@@ -316,6 +316,7 @@ class LostHistoryTest {
                 .flatMap(node -> node.getMachine().getDisk().getFiles().keySet().stream())
                 .filter(name -> BlobKind.INDEX.matchesName(name)
                         || BlobKind.ROWS.matchesName(name)
+                        || BlobKind.CELLS.matchesName(name)
                         || BlobKind.MANIFEST.matchesName(name))
                 .collect(Collectors.toSet());
     }

@@ -1,6 +1,7 @@
 package org.gngtree.benchmarks.shard;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.gngtree.core.cells.BoxFilter;
+import org.gngtree.core.cells.CellFile;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.local.LocalIndex;
@@ -17,6 +21,7 @@ import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
+import org.gngtree.core.search.RowStore;
 import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.SearchCounts;
 import org.gngtree.core.search.SearchResult;
@@ -26,7 +31,8 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
 
 /** A local index that is searched on one thread, whole or in the steps of a cluster, and the work of those searches. */
-final class BenchmarkIndex {
+final class BenchmarkIndex implements RowStore {
+    private final Map<ShardIndex, CellFile> cellFiles = new HashMap<>();
     private final List<ShardIndex> shards = new ArrayList<>();
     private final Map<ShardIndex, RowFile> rowFiles = new HashMap<>();
     private final AtomicLong pageCount = new AtomicLong();
@@ -38,7 +44,7 @@ final class BenchmarkIndex {
     private long selectedShardCount;
 
     /** @param workerCount the workers among which the shards are dealt in turn, or 0 to search without the router */
-    BenchmarkIndex(Path directory, int workerCount) throws IOException {
+    BenchmarkIndex(Path directory, int workerCount, Cells cells) throws IOException {
         this.workerCount = workerCount;
         Path manifestPath = LocalIndex.getManifestPath(directory);
         Manifest manifest = Manifest.fromBytes(Files.readAllBytes(manifestPath));
@@ -51,6 +57,17 @@ final class BenchmarkIndex {
             ByteSource rowSource =
                     new CountingSource(FileByteSource.open(LocalIndex.getRowFilePath(directory, shard)), pageCount);
             rowFiles.put(shards.getLast(), RowFile.open(rowSource, LocalIndex.INSTANCE_ID, manifest.getSummary(shard)));
+            if (cells != Cells.NONE) {
+                Path path = cells == Cells.EXACT
+                        ? LocalIndex.getCellFilePath(directory, shard)
+                        : decodeCells(shards.getLast());
+                cellFiles.put(
+                        shards.getLast(),
+                        CellFile.open(
+                                new CountingSource(FileByteSource.open(path), pageCount),
+                                LocalIndex.INSTANCE_ID,
+                                manifest.getSummary(shard)));
+            }
         }
         System.out.printf(
                 "opened %d shards of %d subtrees in %.2f s; %d rows/leaf; %.1f bytes/row in memory; manifest %d KiB%n",
@@ -128,14 +145,30 @@ final class BenchmarkIndex {
 
     private List<Hits> runTasks(List<ScopedQuery> tasks) throws IOException {
         List<Hits> answers = new ArrayList<>();
-        for (SearchResult result : SharedScan.run(tasks, this::measureRows)) {
+        for (SearchResult result : SharedScan.run(tasks, this)) {
             counts.addCounts(result.counts());
             answers.add(Objects.requireNonNull(result.hits()));
         }
         return answers;
     }
 
-    private List<double[]> measureRows(List<RowRequest> requests) throws IOException {
+    @Override
+    public boolean filterRows(ShardIndex shard, BoxFilter filter) {
+        CellFile file = cellFiles.get(shard);
+        return file != null && file.tryFilterRows(filter);
+    }
+
+    private static Path decodeCells(ShardIndex shard) throws IOException {
+        Path path = Files.createTempFile("gngtree-cells", null);
+        path.toFile().deleteOnExit();
+        try (OutputStream output = Files.newOutputStream(path)) {
+            CellFileWriter.writeFromCodes(output, LocalIndex.INSTANCE_ID, shard);
+        }
+        return path;
+    }
+
+    @Override
+    public List<double[]> measureRows(List<RowRequest> requests) throws IOException {
         List<double[]> measurements = new ArrayList<>();
         for (RowRequest request : requests) {
             measurements.add(
@@ -168,5 +201,12 @@ final class BenchmarkIndex {
                                 seedNanos / 1e6 / queryCount,
                                 routerNanos / 1e6 / queryCount,
                                 selectedShardCount / queryCount);
+    }
+
+    /** The cell files of a builder, those of another replica, or none. */
+    enum Cells {
+        EXACT,
+        DECODED,
+        NONE
     }
 }

@@ -60,10 +60,13 @@ public final class ShardBenchmark implements Callable<Integer> {
     private int batchSize = 256;
 
     @Option(names = "--workloads", split = ",", description = "The workloads to measure.")
-    private List<String> workloadNames = List.of("knn-10", "knn-100", "knn-1000", "radius", "box");
+    private List<String> workloadNames = List.of("knn-10", "knn-100", "knn-1000", "radius", "box", "partial-box");
 
     @Option(names = "--workers", description = "Searches in the steps of a cluster with this many workers, in turn.")
     private int workerCount;
+
+    @Option(names = "--cells", description = "The cell files for boxes: ${COMPLETION-CANDIDATES}.")
+    private BenchmarkIndex.Cells cells = BenchmarkIndex.Cells.EXACT;
 
     @Option(names = "--leaf-size", description = "The leaf size of a new index.")
     private int leafSize = TreeParameters.DEFAULT_LEAF_SIZE;
@@ -95,7 +98,7 @@ public final class ShardBenchmark implements Callable<Integer> {
                     Runtime.getRuntime().availableProcessors(),
                     Runtime.getRuntime().maxMemory() / 2);
         }
-        BenchmarkIndex index = new BenchmarkIndex(directory, workerCount);
+        BenchmarkIndex index = new BenchmarkIndex(directory, workerCount, cells);
         List<float[]> probes = createProbes(generator);
         List<WorkloadReport> reports = new ArrayList<>();
         List<FullScan> scans = new ArrayList<>();

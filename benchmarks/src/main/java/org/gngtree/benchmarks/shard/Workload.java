@@ -1,9 +1,10 @@
 package org.gngtree.benchmarks.shard;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.gngtree.core.search.Hits;
+import java.util.SplittableRandom;
 import org.gngtree.core.search.Query;
 
 /** A kind of query. Range queries are sized for each probe by searching the index. */
@@ -12,12 +13,15 @@ enum Workload {
     KNN_100,
     KNN_1000,
     RADIUS,
-    BOX;
+    BOX,
+    PARTIAL_BOX;
 
     private static final int RADIUS_HIT_COUNT = 100;
     private static final int MIN_BOX_HIT_COUNT = 100;
     private static final int MAX_BOX_HIT_COUNT = 1000;
     private static final int MAX_BOX_TRIAL_COUNT = 12;
+    private static final int MIN_PARTIAL_AXIS_COUNT = 2;
+    private static final int MAX_PARTIAL_AXIS_COUNT = 16;
 
     static Workload parse(String name) {
         return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
@@ -30,6 +34,7 @@ enum Workload {
             case KNN_1000 -> new Query.Knn(probe, 1000);
             case RADIUS -> Query.Radius.fromRadius(probe, findRadius(probe, index), -1, Query.MAX_HIT_COUNT);
             case BOX -> findCube(probe, index);
+            case PARTIAL_BOX -> findPartialBox(probe, index);
         };
     }
 
@@ -45,11 +50,10 @@ enum Workload {
         for (int trial = 0; trial < MAX_BOX_TRIAL_COUNT; trial++) {
             double halfWidth = Math.cbrt(minHalfWidth * minHalfWidth * maxHalfWidth);
             Query cube = createCube(probe, (float) halfWidth);
-            Hits hits = index.searchQueries(List.of(cube.withPage(-1, MAX_BOX_HIT_COUNT + 1)))
-                    .getFirst();
-            if (hits.ids().length > MAX_BOX_HIT_COUNT) {
+            int hitCount = countHits(cube, index);
+            if (hitCount > MAX_BOX_HIT_COUNT) {
                 maxHalfWidth = halfWidth;
-            } else if (hits.ids().length < MIN_BOX_HIT_COUNT) {
+            } else if (hitCount < MIN_BOX_HIT_COUNT) {
                 minHalfWidth = halfWidth;
             } else {
                 return cube;
@@ -58,7 +62,33 @@ enum Workload {
         return createCube(probe, (float) minHalfWidth);
     }
 
-    private static Query createCube(float[] centre, float halfWidth) {
+    /** Bounds 2 to 16 axes, and shrinks the box until it has few enough hits. */
+    private static Query findPartialBox(float[] probe, BenchmarkIndex index) throws IOException {
+        SplittableRandom random = new SplittableRandom(Arrays.hashCode(probe));
+        int[] axes = random.ints(0, probe.length)
+                .distinct()
+                .limit(Math.min(probe.length, random.nextInt(MIN_PARTIAL_AXIS_COUNT, MAX_PARTIAL_AXIS_COUNT + 1)))
+                .toArray();
+        for (float halfWidth = (float) findRadius(probe, index); ; halfWidth *= 0.8f) {
+            Query.Box box = createCube(new float[probe.length], Float.MAX_VALUE);
+            for (int axis : axes) {
+                box.lower()[axis] = probe[axis] - halfWidth;
+                box.upper()[axis] = probe[axis] + halfWidth;
+            }
+            if (halfWidth < Float.MIN_NORMAL || countHits(box, index) <= MAX_BOX_HIT_COUNT) {
+                return box;
+            }
+        }
+    }
+
+    private static int countHits(Query box, BenchmarkIndex index) throws IOException {
+        return index.searchQueries(List.of(box.withPage(-1, MAX_BOX_HIT_COUNT + 1)))
+                .getFirst()
+                .ids()
+                .length;
+    }
+
+    private static Query.Box createCube(float[] centre, float halfWidth) {
         float[] lower = centre.clone();
         float[] upper = centre.clone();
         for (int axis = 0; axis < centre.length; axis++) {

@@ -12,6 +12,8 @@ public enum BlobKind {
     INDEX(Replication.RECOMPUTABLE),
     /** The rows of a shard, in the order of its index file. */
     ROWS(Replication.LOCAL_CACHE),
+    /** The cells of the rows of a shard along the input axes, for box queries. */
+    CELLS(Replication.LOCAL_CACHE),
     /** A shard of release 0.1.0, until it is converted to an index file. */
     SHARD(Replication.RECOMPUTABLE),
     MANIFEST(Replication.BROADCAST),

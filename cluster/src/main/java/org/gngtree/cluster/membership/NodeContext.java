@@ -8,6 +8,7 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.runtime.Tasks;
 
 /** The services that all components of a node share. */
@@ -17,6 +18,7 @@ public record NodeContext(
         Scheduler scheduler,
         Tasks tasks,
         MemoryBudget memory,
+        SearchScheduler searchScheduler,
         Rpc rpc,
         CatalogClient catalogClient,
         Peers peers) {
@@ -33,7 +35,15 @@ public record NodeContext(
                 rpc,
                 new HistoryMarker(runtime.disk(), scheduler));
         return new NodeContext(
-                self, settings, scheduler, tasks, memory, rpc, catalogClient, new Peers(scheduler, rpc, catalogClient));
+                self,
+                settings,
+                scheduler,
+                tasks,
+                memory,
+                new SearchScheduler(scheduler),
+                rpc,
+                catalogClient,
+                new Peers(scheduler, rpc, catalogClient));
     }
 
     public String getName() {

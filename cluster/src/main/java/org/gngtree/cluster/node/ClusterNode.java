@@ -19,6 +19,7 @@ import org.gngtree.cluster.monitor.TreeBrowser;
 import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.CatalogReader;
+import org.gngtree.cluster.query.cache.CellFileRefiller;
 import org.gngtree.cluster.query.cache.RowFileRefiller;
 import org.gngtree.cluster.query.cache.RowPreloader;
 import org.gngtree.cluster.query.cache.ShardCache;
@@ -55,6 +56,7 @@ public final class ClusterNode {
     private final RowServices rows;
     private final RowPreloader rowPreloader;
     private final RowFileRefiller refiller;
+    private final CellFileRefiller cellRefiller;
     private final BuildServices buildServices;
     private final BuildRecorder recorder;
     private final @Nullable Coordinator coordinator;
@@ -77,7 +79,8 @@ public final class ClusterNode {
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         rowPreloader = new RowPreloader(node, store, shardRoles);
-        refiller = new RowFileRefiller(node, store, shards, shardRoles, rows.getInputRows());
+        cellRefiller = new CellFileRefiller(store, shards, shardRoles, rows);
+        refiller = new RowFileRefiller(node, store, shards, shardRoles, rows.getInputRows(), cellRefiller);
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
         buildServices =
@@ -127,6 +130,7 @@ public final class ClusterNode {
                 startMaintenance("Closing files", rows::closeStaleFiles);
                 startMaintenance("Preloading rows", rowPreloader::preloadRows);
                 startMaintenance("Refilling row files", refiller::refillRowFiles);
+                startMaintenance("Refilling cell files", cellRefiller::refillCellFiles);
             }
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;

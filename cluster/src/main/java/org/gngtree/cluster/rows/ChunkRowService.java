@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -16,8 +17,8 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.ReplyAdmission;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.rpc.SearchQueue;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.SearchScheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.shard.ChunkFile;
@@ -43,9 +44,9 @@ public final class ChunkRowService {
     static final int BYTES_PER_CHUNK = 192;
 
     /** A request with many rows is divided among threads, which overlaps its reads. */
-    private static final int MIN_SLICE_ROW_COUNT = 128;
+    private static final int MIN_PART_ROW_COUNT = 128;
 
-    private static final int MAX_SLICE_COUNT = 4;
+    private static final int MAX_PART_COUNT = 4;
 
     private final NodeContext node;
     private final BlobStore store;
@@ -68,8 +69,8 @@ public final class ChunkRowService {
     }
 
     void registerHandlers() {
-        registerMeasurement(MEASURE, Scheduler.WorkClass.QUERY, MAX_SLICE_COUNT);
-        registerMeasurement(MEASURE_LARGE, Scheduler.WorkClass.BACKGROUND, 1);
+        registerMeasurement(MEASURE, MAX_PART_COUNT);
+        registerMeasurement(MEASURE_LARGE, 1);
         node.rpc()
                 .registerHandler(
                         READ,
@@ -78,14 +79,12 @@ public final class ChunkRowService {
                                         .runWork(Scheduler.WorkClass.BACKGROUND, () -> readRows(request))));
     }
 
-    private void registerMeasurement(
-            RpcMethod<MeasureRequest, ByteBuffer> method, Scheduler.WorkClass workClass, int maxSliceCount) {
-        SearchQueue queue = new SearchQueue(
-                node.scheduler(), workClass, ReplyAdmission.getMaxWait(method.purpose()), Integer.MAX_VALUE);
+    private void registerMeasurement(RpcMethod<MeasureRequest, ByteBuffer> method, int maxPartCount) {
         node.rpc().registerAsyncHandler(method, request -> {
-            queue.checkAdmission();
+            SearchScheduler.Job job = node.searchScheduler()
+                    .admitJob(ReplyAdmission.getMaxWait(method.purpose()), method.purpose() != RpcMethod.Purpose.QUERY);
             return admission.holdMessage(
-                    request.estimateBytes(), () -> new Measurement(request).startSlices(queue, maxSliceCount));
+                    request.estimateBytes(), () -> new Measurement(request).startParts(job, maxPartCount));
         });
     }
 
@@ -125,7 +124,7 @@ public final class ChunkRowService {
         }
     }
 
-    /** One request in progress. Its slices write to disjoint parts of the reply. */
+    /** One request in progress. Its parts write to disjoint parts of the reply. */
     private final class Measurement {
         private final long startNanoTime = node.scheduler().getNanoTime();
         private final MeasureRequest request;
@@ -145,19 +144,18 @@ public final class ChunkRowService {
             }
         }
 
-        CompletableFuture<ByteBuffer> startSlices(SearchQueue queue, int maxSliceCount) {
-            int sliceCount = Math.clamp(
-                    Math.min(request.queryIndexes.length / MIN_SLICE_ROW_COUNT, rowOffsets.length), 1, maxSliceCount);
-            CompletableFuture<?>[] slices = new CompletableFuture<?>[sliceCount];
-            Arrays.setAll(
-                    slices,
-                    slice -> queue.startSearch(() -> {
-                        for (int chunkIndex = slice; chunkIndex < rowOffsets.length; chunkIndex += sliceCount) {
-                            measureChunk(chunkIndex);
-                        }
-                        return true;
-                    }));
-            return CompletableFuture.allOf(slices).thenApply(_ -> reply);
+        CompletableFuture<ByteBuffer> startParts(SearchScheduler.Job job, int maxPartCount) {
+            int partCount = Math.clamp(
+                    Math.min(request.queryIndexes.length / MIN_PART_ROW_COUNT, rowOffsets.length), 1, maxPartCount);
+            CompletableFuture<?>[] parts = new CompletableFuture<?>[partCount];
+            Arrays.setAll(parts, part -> {
+                AtomicInteger nextChunkIndex = new AtomicInteger(part);
+                return job.startSteps(() -> {
+                    measureChunk(nextChunkIndex.get());
+                    return nextChunkIndex.addAndGet(partCount) < rowOffsets.length;
+                });
+            });
+            return CompletableFuture.allOf(parts).thenApply(_ -> reply);
         }
 
         private void measureChunk(int chunkIndex) {

@@ -9,10 +9,13 @@ import org.gngtree.cluster.membership.RecentCatalogs;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.RowReader;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.shard.ChunkFile;
+import org.gngtree.core.shard.ShardSummary;
 
 /** A node's access to full rows: its row files, its input chunks, and the input chunks of other workers. It also reads paged-out codes. Thread-safe. */
 public final class RowServices {
@@ -20,6 +23,7 @@ public final class RowServices {
     private final BlobStore store;
     private final OpenFiles<ChunkFile> chunkFiles;
     private final OpenFiles<RowFile> rowFiles;
+    private final OpenFiles<CellFile> cellFiles;
     private final OpenFiles<ByteSource> indexFiles;
     private final RecentCatalogs recentCatalogs;
     private final InputRows inputRows;
@@ -30,6 +34,7 @@ public final class RowServices {
         this.store = store;
         chunkFiles = new OpenFiles<>(disk, store);
         rowFiles = new OpenFiles<>(disk, store);
+        cellFiles = new OpenFiles<>(disk, store);
         indexFiles = new OpenFiles<>(disk, store);
         recentCatalogs = new RecentCatalogs(node.scheduler());
         inputRows = new InputRows(node, recentCatalogs);
@@ -41,7 +46,13 @@ public final class RowServices {
     }
 
     public ShardRows createShardRows(ShardRows.Scope scope) {
-        return new ShardRows(node.scheduler(), store, rowFiles, inputRows, scope);
+        return new ShardRows(node.scheduler(), store, rowFiles, cellFiles, inputRows, scope);
+    }
+
+    /** Returns a reader of row file {@code name} for a unit of work. A failed read marks the file as damaged. */
+    public RowReader createRowReader(String name, ShardSummary summary) {
+        return (firstRow, ids) -> rowFiles.readFile(
+                name, source -> RowFile.open(source, name, summary), file -> file.readRows(firstRow, ids));
     }
 
     /** Returns the access to index file {@code name} for searches. A failed read marks the file as damaged. */
@@ -65,7 +76,7 @@ public final class RowServices {
 
     /** Closes the files that have been deleted or replaced. */
     public void closeStaleFiles() {
-        for (OpenFiles<?> files : List.of(chunkFiles, indexFiles, rowFiles)) {
+        for (OpenFiles<?> files : List.of(chunkFiles, indexFiles, rowFiles, cellFiles)) {
             if (files.hasStaleFiles()) {
                 node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
                     files.closeStaleFiles();

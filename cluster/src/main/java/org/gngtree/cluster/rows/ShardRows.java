@@ -2,22 +2,23 @@ package org.gngtree.cluster.rows;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.core.cells.BoxFilter;
+import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.search.CellStore;
 import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.shard.ShardIndex;
 
@@ -25,17 +26,25 @@ import org.gngtree.core.shard.ShardIndex;
  * The rows of the shards of one search request. They come from a shard's row file while this worker has an intact one, and
  * otherwise from the input chunks. Thread-safe.
  */
-public final class ShardRows {
+public final class ShardRows implements CellStore {
     private static final double[] NO_VALUES = {};
 
     private final Scheduler scheduler;
     private final BlobStore store;
     private final OpenFiles<RowFile> rowFiles;
+    private final OpenFiles<CellFile> cellFiles;
     private final InputRows inputRows;
     private final Scope scope;
     private final IdentityHashMap<ShardIndex, String> fileNames = new IdentityHashMap<>();
 
-    ShardRows(Scheduler scheduler, BlobStore store, OpenFiles<RowFile> rowFiles, InputRows inputRows, Scope scope) {
+    ShardRows(
+            Scheduler scheduler,
+            BlobStore store,
+            OpenFiles<RowFile> rowFiles,
+            OpenFiles<CellFile> cellFiles,
+            InputRows inputRows,
+            Scope scope) {
+        this.cellFiles = cellFiles;
         this.scheduler = scheduler;
         this.store = store;
         this.rowFiles = rowFiles;
@@ -44,43 +53,41 @@ public final class ShardRows {
         scope.shards.forEach((index, shard) -> fileNames.put(shard, scope.build.getRowsName(index)));
     }
 
-    /** Measures the requests whose row files are readable. Runs in a unit of work. */
-    public PartialMeasurements measureLocally(List<RowRequest> requests) {
-        List<double[]> values = new ArrayList<>();
-        SortedMap<Integer, RowRequest> missingRequests = new TreeMap<>();
-        for (RowRequest request : requests) {
-            Optional<double[]> measured = tryRowFile(request);
-            if (measured.isEmpty()) {
-                missingRequests.put(values.size(), request);
-            }
-            values.add(measured.orElse(NO_VALUES));
-        }
-        return new PartialMeasurements(values, missingRequests);
+    @Override
+    public boolean filterRows(ShardIndex shard, BoxFilter filter) {
+        String name = BlobNames.getSiblingName(Objects.requireNonNull(fileNames.get(shard)), BlobKind.CELLS);
+        return tryRead(cellFiles, name, source -> CellFile.open(source, name, shard.getSummary()), file -> {
+                    file.filterRows(filter);
+                    return true;
+                })
+                .isPresent();
     }
 
-    /** Returns the measurements of all requests. Waits for the network, so it must not run in a unit of work. */
-    public List<double[]> completeRemotely(PartialMeasurements partial) {
+    /** Measures {@code request} if its row file is readable. Runs in a unit of work. */
+    public Optional<double[]> measureLocally(RowRequest request) {
+        String name = Objects.requireNonNull(fileNames.get(request.shard()));
+        return tryRead(
+                rowFiles,
+                name,
+                source -> RowFile.open(source, name, request.shard().getSummary()),
+                file -> file.measureRows(request));
+    }
+
+    /** Measures {@code requests} in the input chunks. Waits for the network, so it must not run in a unit of work. */
+    public List<double[]> measureRemotely(List<RowRequest> requests) {
         Duration timeout = Duration.ofNanos(scope.endNanoTime - scheduler.getNanoTime());
         try (Deadline deadline = new Deadline(scheduler, timeout, ErrorCode.UNAVAILABLE)) {
-            Iterator<double[]> measured = inputRows
-                    .measureRows(scope.build, List.copyOf(partial.missingRequests.values()), scope.purpose, deadline)
-                    .iterator();
-            List<double[]> values = new ArrayList<>(partial.values);
-            partial.missingRequests.keySet().forEach(index -> values.set(index, measured.next()));
-            return values;
+            return inputRows.measureRows(scope.build, requests, scope.purpose, deadline);
         }
     }
 
-    private Optional<double[]> tryRowFile(RowRequest request) {
-        String name = Objects.requireNonNull(fileNames.get(request.shard()));
+    private <F, T> Optional<T> tryRead(
+            OpenFiles<F> files, String name, BlobStore.FileReader<F> parser, OpenFiles.Reader<F, T> reader) {
         if (!store.isIntact(name)) {
             return Optional.empty();
         }
         try {
-            return Optional.of(rowFiles.readFile(
-                    name,
-                    source -> RowFile.open(source, name, request.shard().getSummary()),
-                    file -> file.measureRows(request)));
+            return Optional.of(files.readFile(name, parser, reader));
         } catch (IOException error) {
             // The file is now marked as damaged, which logs the error and starts its refill.
             return Optional.empty();
@@ -95,11 +102,4 @@ public final class ShardRows {
      * @param endNanoTime when the sender stops waiting
      */
     public record Scope(BuildKey build, Map<Integer, ShardIndex> shards, RpcMethod.Purpose purpose, long endNanoTime) {}
-
-    /** One array per request, which is empty for the requests that {@code missingRequests} lists by index. */
-    public record PartialMeasurements(List<double[]> values, SortedMap<Integer, RowRequest> missingRequests) {
-        public boolean isComplete() {
-            return missingRequests.isEmpty();
-        }
-    }
 }

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.storage;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -178,6 +179,17 @@ public final class BlobStore {
         }
     }
 
+    /** Stores the output of {@code writer}, about {@code expectedBytes}, durably as blob {@code name}. */
+    public void storeContents(String name, long expectedBytes, Scheduler.WorkClass workClass, FileWriter writer) {
+        try (TemporaryFile file = createTemporaryFile(expectedBytes)) {
+            file.writeContents(workClass, output -> {
+                writer.writeFile(output);
+                return true;
+            });
+            file.commitAs(name);
+        }
+    }
+
     /** Creates a file for about {@code expectedBytes}, which is deleted on close unless it is committed. */
     public TemporaryFile createTemporaryFile(long expectedBytes) {
         checkSpace(expectedBytes);
@@ -211,6 +223,12 @@ public final class BlobStore {
             intactFiles.deleteFile(name);
             return true;
         });
+    }
+
+    /** Writes the contents of a new file. */
+    @FunctionalInterface
+    public interface FileWriter {
+        void writeFile(OutputStream output) throws IOException;
     }
 
     /** Reads an open file. */

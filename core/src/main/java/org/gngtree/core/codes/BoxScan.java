@@ -45,7 +45,7 @@ final class BoxScan extends ProbeScan {
                 ? 0
                 : Math.sqrt(ReferenceDistance.computeSquaredDistance(lower, upper, 0)) / 2;
         maxDecodedNorm = tile.segment.grid.computeMaxNorm();
-        float maxCoordinate = maxDecodedNorm + addMargin(CodeSegment.MAX_FINITE_ERROR);
+        float maxCoordinate = maxDecodedNorm + addMargin(CodeSegment.MAX_FINITE_ERROR, maxDecodedNorm);
         boundedAxes = IntStream.range(0, lower.length)
                 .filter(axis -> lower[axis] >= -maxCoordinate || upper[axis] <= maxCoordinate)
                 .toArray();
@@ -75,7 +75,7 @@ final class BoxScan extends ProbeScan {
         }
         for (long remaining = rows; remaining != 0; remaining &= remaining - 1) {
             int row = Long.numberOfTrailingZeros(remaining);
-            errors[BlockKernels.getLane(row)] = addMargin(tile.segment.getError(firstRow + row));
+            errors[BlockKernels.getLane(row)] = addMargin(tile.segment.getError(firstRow + row), maxDecodedNorm);
         }
         float[] block = tile.decodeBlock(blockInTile);
         long survivors = testSelectiveAxes(block, rows);
@@ -95,7 +95,8 @@ final class BoxScan extends ProbeScan {
         }
     }
 
-    private float addMargin(float error) {
+    /** Widens the error of a row by the rounding of its rotation and of the inverse. */
+    static float addMargin(float error, float maxDecodedNorm) {
         return error + SegmentScanner.RELATIVE_MARGIN * (maxDecodedNorm + error);
     }
 
@@ -127,10 +128,7 @@ final class BoxScan extends ProbeScan {
         if (boundedAxes.length == 0) {
             return -1;
         }
-        for (int axis = 0; axis < rotatedRow.length; axis++) {
-            rotatedRow[axis] = block[axis * BLOCK_ROW_COUNT + lane];
-        }
-        tile.segment.basis.restoreVector(rotatedRow, restoredRow);
+        tile.segment.basis.restoreLane(block, lane, rotatedRow, restoredRow);
         int farthestAxis = -1;
         float maxExcess = Float.NEGATIVE_INFINITY;
         for (int axis : boundedAxes) {

@@ -64,6 +64,11 @@ public final class CodeBasis {
         return dimension;
     }
 
+    /** Returns whether codes in this basis test a box directly. */
+    public boolean isPermutation() {
+        return isPermutation;
+    }
+
     public long getMemoryBytes() {
         return estimateMemoryBytes(dimension);
     }
@@ -88,6 +93,14 @@ public final class CodeBasis {
         float[] rotated = new float[padDimension(dimension)];
         multiplyVector(weights, vector, rotated);
         return rotated;
+    }
+
+    /** Applies {@link #restoreVector} to a lane of {@code block}, by way of the buffer {@code rotated}. */
+    void restoreLane(float[] block, int lane, float[] rotated, float[] vector) {
+        for (int axis = 0; axis < dimension; axis++) {
+            rotated[axis] = block[axis * CodeSegment.BLOCK_ROW_COUNT + lane];
+        }
+        restoreVector(rotated, vector);
     }
 
     /** Applies the inverse of {@link #rotateVector}. {@code vector} must be padded to whole groups. */

@@ -14,7 +14,7 @@ import org.gngtree.core.search.Query;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
 
-/** The directory of a single-process build, open for search: a manifest, and an index file and a row file per shard. Thread-safe. */
+/** The directory of a single-process build, open for search: a manifest, and an index file, a row file and a cell file per shard. Thread-safe. */
 public final class LocalIndex implements Closeable {
     /** The instance id of every local index file and row file. {@link #open} identifies them by their subtrees' hashes. */
     public static final String INSTANCE_ID = "local";
@@ -41,6 +41,10 @@ public final class LocalIndex implements Closeable {
 
     public static Path getRowFilePath(Path directory, int shard) {
         return getNumberedPath(directory, "rows", shard);
+    }
+
+    public static Path getCellFilePath(Path directory, int shard) {
+        return getNumberedPath(directory, "cells", shard);
     }
 
     static Path getNumberedPath(Path directory, String prefix, int shard) {

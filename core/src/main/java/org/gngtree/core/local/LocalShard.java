@@ -9,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
+import org.gngtree.core.cells.CellFile;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.FileByteSource;
@@ -19,17 +22,21 @@ import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
-/** The two files of one shard of a local index. The row file is the only copy of the rows, so both are required. */
+/** The files of one shard of a local index. The row file is the only copy of the rows, so only the cell file is optional. */
 record LocalShard(Path directory, int shardIndex) {
-    /** Writes both files, replacing any others, and forces their contents to disk. */
+    /** Writes the files, replacing any others, and forces their contents to disk. */
     ShardSummary writeFiles(List<Subtree> subtrees) throws IOException {
         writeDurably(LocalIndex.getRowFilePath(directory, shardIndex), output -> {
             RowFileWriter.write(output, LocalIndex.INSTANCE_ID, subtrees);
             return true;
         });
-        return writeDurably(
+        ShardSummary summary = writeDurably(
                 LocalIndex.getIndexPath(directory, shardIndex),
                 output -> IndexWriter.write(output, LocalIndex.INSTANCE_ID, subtrees));
+        return writeDurably(LocalIndex.getCellFilePath(directory, shardIndex), output -> {
+            CellFileWriter.writeFromSubtrees(output, LocalIndex.INSTANCE_ID, summary, subtrees);
+            return summary;
+        });
     }
 
     ShardIndex readIndex(ShardSummary expected) throws IOException {
@@ -43,10 +50,27 @@ record LocalShard(Path directory, int shardIndex) {
     }
 
     RowFile openRowFile(ShardSummary expected) throws IOException {
-        return nameDamagedFile(LocalIndex.getRowFilePath(directory, shardIndex), path -> {
+        return openFile(
+                LocalIndex.getRowFilePath(directory, shardIndex),
+                source -> RowFile.open(source, LocalIndex.INSTANCE_ID, expected));
+    }
+
+    /** Returns nothing if the file is absent or unreadable. */
+    Optional<CellFile> openCellFile(ShardSummary expected) {
+        try {
+            return Optional.of(openFile(
+                    LocalIndex.getCellFilePath(directory, shardIndex),
+                    source -> CellFile.open(source, LocalIndex.INSTANCE_ID, expected)));
+        } catch (IOException exception) {
+            return Optional.empty();
+        }
+    }
+
+    private static <R> R openFile(Path file, TaskPool.Task<ByteSource, R> opener) throws IOException {
+        return nameDamagedFile(file, path -> {
             ByteSource source = FileByteSource.open(path);
             try {
-                return RowFile.open(source, LocalIndex.INSTANCE_ID, expected);
+                return opener.apply(source);
             } catch (IOException exception) {
                 source.close();
                 throw exception;

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import org.gngtree.core.cells.BoxFilter;
+import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
@@ -36,6 +39,7 @@ final class LocalShards implements Closeable {
     private final Manifest manifest;
     private final ShardRouter router;
     private final List<RowFile> rowFiles = new ArrayList<>();
+    private final Map<Integer, CellFile> cellFiles = new HashMap<>();
 
     /** The indexes of the first shards. */
     private final List<ShardIndex> residentIndexes = new ArrayList<>();
@@ -61,7 +65,10 @@ final class LocalShards implements Closeable {
                 if (residentIndexes.size() == shard) {
                     freeBytes = tryAddIndex(readIndex(shard), freeBytes);
                 }
-                rowFiles.add(new LocalShard(directory, shard).openRowFile(manifest.getSummary(shard)));
+                LocalShard files = new LocalShard(directory, shard);
+                rowFiles.add(files.openRowFile(manifest.getSummary(shard)));
+                files.openCellFile(manifest.getSummary(shard))
+                        .ifPresent(file -> cellFiles.put(files.shardIndex(), file));
             }
         } catch (IOException exception) {
             close();
@@ -138,21 +145,12 @@ final class LocalShards implements Closeable {
             shards.set(shard);
             shardsByIndex.put(index, shard);
         });
-        RowStore store = requests -> {
-            List<double[]> measurements = new ArrayList<>();
-            for (RowRequest request : requests) {
-                int shard = Objects.requireNonNull(shardsByIndex.get(request.shard()));
-                measurements.add(LocalShard.nameDamagedFile(
-                        LocalIndex.getRowFilePath(directory, shard),
-                        _ -> rowFiles.get(shard).measureRows(request)));
-            }
-            return measurements;
-        };
         ScopedQuery task =
                 ScopedQuery.create(List.copyOf(indexes.values()), query, bound).withRouter(router, shards);
         try {
-            return Objects.requireNonNull(
-                    SharedScan.run(List.of(task), store).getFirst().hits());
+            return Objects.requireNonNull(SharedScan.run(List.of(task), new FileStore(shardsByIndex))
+                    .getFirst()
+                    .hits());
         } catch (UncheckedIOException exception) {
             throw exception.getCause();
         }
@@ -167,8 +165,37 @@ final class LocalShards implements Closeable {
         for (RowFile file : rowFiles) {
             file.close();
         }
+        for (CellFile file : cellFiles.values()) {
+            file.close();
+        }
         for (ByteSource file : pagedFiles) {
             file.close();
+        }
+    }
+
+    private final class FileStore implements RowStore {
+        private final IdentityHashMap<ShardIndex, Integer> shardsByIndex;
+
+        FileStore(IdentityHashMap<ShardIndex, Integer> shardsByIndex) {
+            this.shardsByIndex = shardsByIndex;
+        }
+
+        @Override
+        public List<double[]> measureRows(List<RowRequest> requests) throws IOException {
+            List<double[]> measurements = new ArrayList<>();
+            for (RowRequest request : requests) {
+                int shard = Objects.requireNonNull(shardsByIndex.get(request.shard()));
+                measurements.add(LocalShard.nameDamagedFile(
+                        LocalIndex.getRowFilePath(directory, shard),
+                        _ -> rowFiles.get(shard).measureRows(request)));
+            }
+            return measurements;
+        }
+
+        @Override
+        public boolean filterRows(ShardIndex shard, BoxFilter filter) {
+            CellFile file = cellFiles.get(shardsByIndex.get(shard));
+            return file != null && file.tryFilterRows(filter);
         }
     }
 }

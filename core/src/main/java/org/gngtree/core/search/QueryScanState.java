@@ -2,6 +2,7 @@ package org.gngtree.core.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.shard.ShardIndex;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,12 @@ final class QueryScanState {
     private final VisitPlanner planner;
     private final @Nullable CodeProbe[] probes;
     private final SearchCounts counts = new SearchCounts();
+    private final CellStore cells;
+    private final @Nullable BoxFilter boxFilter;
     private boolean isCancelled;
 
-    QueryScanState(ScopedQuery task, int maxCandidateCount) {
+    QueryScanState(ScopedQuery task, int maxCandidateCount, CellStore cells) {
+        this.cells = cells;
         for (ShardIndex shard : task.shards()) {
             task.query().checkDimension(shard.getDimension());
         }
@@ -27,6 +31,7 @@ final class QueryScanState {
         shape = QueryShape.of(task.query());
         candidates = new CandidateSet(task, maxCandidateCount);
         planner = new VisitPlanner(task);
+        boxFilter = shape instanceof QueryShape.Box query ? new BoxFilter(query.box()) : null;
         probes = new CodeProbe[task.shards().size()];
     }
 
@@ -40,6 +45,16 @@ final class QueryScanState {
 
     SearchCounts getCounts() {
         return counts;
+    }
+
+    /** Returns null unless the query is a box. */
+    @Nullable
+    BoxFilter getBoxFilter() {
+        return boxFilter;
+    }
+
+    boolean filterByCells(int shard, BoxFilter filter) {
+        return cells.filterRows(task.shards().get(shard), filter);
     }
 
     CodeProbe getProbe(int shard) {

@@ -5,14 +5,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.gngtree.core.cells.BoxFilter;
+import org.gngtree.core.cells.CellFile;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
@@ -52,17 +57,21 @@ final class SearchWarmUp {
                 IndexWriter.write(file, INSTANCE_ID, subtrees);
             }
             List<ShardIndex> shards = List.of(ShardIndex.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID));
+            ShardSummary summary = shards.getFirst().getSummary();
+            List<Optional<CellFile>> cellFiles = new ArrayList<>(List.of(Optional.empty()));
+            file.reset();
+            CellFileWriter.writeFromSubtrees(file, INSTANCE_ID, summary, subtrees);
+            cellFiles.add(Optional.of(CellFile.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, summary)));
+            file.reset();
+            CellFileWriter.writeFromCodes(file, INSTANCE_ID, shards.getFirst());
+            cellFiles.add(Optional.of(CellFile.open(new ArrayByteSource(file.toByteArray()), INSTANCE_ID, summary)));
             for (int index = 0; index < BATCH_COUNT; index++) {
                 List<ScopedQuery> tasks = new ArrayList<>();
                 while (tasks.size() <= index % 3) {
                     Query query = Query.fromBytes(createQuery().toBytes());
                     tasks.add(ScopedQuery.create(shards, query, random.nextBoolean() ? 2 : Double.POSITIVE_INFINITY));
                 }
-                SharedScan.run(
-                        tasks,
-                        requests -> requests.stream()
-                                .map(request -> measureRows(subtrees, request))
-                                .toList());
+                SharedScan.run(tasks, new Store(subtrees, cellFiles.get(index / 3 % cellFiles.size())));
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("an in-memory shard cannot fail", exception);
@@ -129,5 +138,19 @@ final class SearchWarmUp {
             shifted[axis] = vector[axis] + offset;
         }
         return shifted;
+    }
+
+    private record Store(List<Subtree> subtrees, Optional<CellFile> cells) implements RowStore {
+        @Override
+        public List<double[]> measureRows(List<RowRequest> requests) {
+            return requests.stream()
+                    .map(request -> SearchWarmUp.measureRows(subtrees, request))
+                    .toList();
+        }
+
+        @Override
+        public boolean filterRows(ShardIndex shard, BoxFilter filter) {
+            return cells.isPresent() && cells.get().tryFilterRows(filter);
+        }
     }
 }

@@ -10,7 +10,7 @@ import java.util.Queue;
 import org.gngtree.core.shard.IndexSubtree;
 
 /**
- * An exact search for a batch of tasks that does no I/O. The caller alternates {@link #findRowsToMeasure} and {@link
+ * An exact search for a batch of tasks that reads no rows itself. The caller alternates {@link #findRowsToMeasure} and {@link
  * #acceptMeasurements} until no rows are requested. Calls may come from different threads, one at a time.
  *
  * <p>A range query normally takes one round and a kNN query two. A task with more candidates than {@link
@@ -34,9 +34,9 @@ public final class SharedScan {
     private final Queue<SubtreePass> pendingPasses = new ArrayDeque<>();
     private boolean isRoundScanned;
 
-    public SharedScan(List<ScopedQuery> tasks) {
+    public SharedScan(List<ScopedQuery> tasks, CellStore cells) {
         for (ScopedQuery task : tasks) {
-            searches.add(new QueryScanState(task, getMaxCandidateCount(task.query(), tasks.size())));
+            searches.add(new QueryScanState(task, getMaxCandidateCount(task.query(), tasks.size()), cells));
         }
     }
 
@@ -50,7 +50,7 @@ public final class SharedScan {
 
     /** Returns one result per task. */
     public static List<SearchResult> run(List<ScopedQuery> tasks, RowStore store) throws IOException {
-        SharedScan search = new SharedScan(tasks);
+        SharedScan search = new SharedScan(tasks, store);
         for (List<RowRequest> round = search.findRowsToMeasure();
                 !round.isEmpty();
                 round = search.findRowsToMeasure()) {

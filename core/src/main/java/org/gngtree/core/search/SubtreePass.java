@@ -58,6 +58,7 @@ final class SubtreePass {
         }
         if (span.isSegment()) {
             scanSegment(
+                    span,
                     subtree.getSegment(span),
                     Math.max(firstRow, span.firstRow()),
                     findEndRow(span, accepted),
@@ -85,19 +86,26 @@ final class SubtreePass {
         return Math.min(endRow, span.endRow());
     }
 
-    private static void scanSegment(IndexSegment segment, int firstRow, int endRow, List<Cursor> accepted) {
+    private static void scanSegment(
+            SegmentSpan span, IndexSegment segment, int firstRow, int endRow, List<Cursor> accepted) {
         accepted.forEach(cursor -> cursor.scanner.scanExactLeaves(segment));
         CodeSegment codes = segment.getCodes();
         if (codes == null || segment.countCodes(firstRow, endRow) == 0) {
             return;
         }
+        List<IndexNode> codedLeaves = segment.findLeaves(0, codes.getRowCount());
         List<CodeProbe> probes = new ArrayList<>(accepted.size());
         List<CandidateSink> sinks = new ArrayList<>(accepted.size());
         for (Cursor cursor : accepted) {
-            probes.add(cursor.scanner.getProbe());
-            sinks.add(cursor.scanner.createSink(segment, firstRow, endRow));
+            if (!cursor.scanner.scanCells(span, codedLeaves)) {
+                probes.add(cursor.scanner.getProbe());
+                sinks.add(cursor.scanner.createSink(segment, firstRow, endRow));
+            }
         }
-        SegmentScanner.scanRows(codes, segment.countCodes(0, firstRow), segment.countCodes(0, endRow), probes, sinks);
+        if (!probes.isEmpty()) {
+            SegmentScanner.scanRows(
+                    codes, segment.countCodes(0, firstRow), segment.countCodes(0, endRow), probes, sinks);
+        }
     }
 
     private record PendingSpan(SegmentSpan span, List<Cursor> cursors) {}

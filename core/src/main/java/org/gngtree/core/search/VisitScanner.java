@@ -1,5 +1,7 @@
 package org.gngtree.core.search;
 
+import java.util.List;
+import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.filter.BoxBounds;
@@ -88,6 +90,35 @@ final class VisitScanner {
             search.getCounts().countDecodedRows(rows.measureInliers(shape, candidates.getLimit(), consumer));
         }
         search.getCounts().countDecodedRows(rows.measureOutliers(shape, consumer));
+    }
+
+    /** Scans the coded leaves of a segment for a box without their codes. Returns false, and has no effect, if the codes are needed. */
+    boolean scanCells(SegmentSpan span, List<IndexNode> codedLeaves) {
+        BoxFilter filter = search.getBoxFilter();
+        if (filter == null) {
+            return false;
+        }
+        filter.startSegment(subtree.getRoot().box(), span);
+        int rowCount = 0;
+        for (IndexNode leaf : codedLeaves) {
+            if (candidates.canAccept(leaf.minId(), leaf.maxId(), 0) && filter.addLeaf(leaf)) {
+                rowCount += leaf.rowCount();
+            }
+        }
+        if (filter.needsCells() && !search.filterByCells(visit.shard(), filter)) {
+            return false;
+        }
+        search.getCounts().countFilteredRows(rowCount);
+        filter.visitRows((row, isInside) -> {
+            long id = subtree.getId(row);
+            if (isInside) {
+                search.addExactRow(id, 0);
+            } else if (candidates.canAccept(id, id, 0)) {
+                candidates.addCandidate(
+                        new CandidateSet.Candidate(visit.shard(), row, id, 0, Double.POSITIVE_INFINITY));
+            }
+        });
+        return true;
     }
 
     /** Returns the receiver of a scan of the codes of the rows from {@code firstRow} to {@code endRow}, exclusive. */

@@ -73,7 +73,7 @@ class LocalBuilderTest {
         try (LocalIndex index = LocalIndex.open(output)) {
             Manifest manifest = index.getManifest();
             assertThat(manifest.getRowChecksum()).isEqualTo(RowChecksum.sumRows(rows));
-            assertThat(output.toFile().list()).hasSize(2 * manifest.getPlan().getShardCount() + 1);
+            assertThat(output.toFile().list()).hasSize(3 * manifest.getPlan().getShardCount() + 1);
             for (int shard = 0; shard < manifest.getPlan().getShardCount(); shard++) {
                 ByteSource file = new ArrayByteSource(Files.readAllBytes(LocalIndex.getIndexPath(output, shard)));
                 try (RowFile rowFile = new LocalShard(output, shard).openRowFile(manifest.getSummary(shard))) {

@@ -89,6 +89,7 @@ class LocalMigrationTest {
             Map<String, byte[]> files, Map<String, byte[]> converted, String number, Step lastStep) {
         String rows = "rows-" + number;
         String index = "index-" + number;
+        String cells = "cells-" + number;
         for (Step step : EnumSet.range(Step.READ_SHARD, lastStep)) {
             switch (step) {
                 case READ_SHARD -> {}
@@ -96,6 +97,8 @@ class LocalMigrationTest {
                 case FINISH_ROW_FILE -> files.put(rows, converted.get(rows));
                 case START_INDEX -> files.put(index, new byte[converted.get(index).length]);
                 case FINISH_INDEX -> files.put(index, converted.get(index));
+                case START_CELL_FILE -> files.put(cells, Arrays.copyOf(converted.get(cells), 100));
+                case FINISH_CELL_FILE -> files.put(cells, converted.get(cells));
                 case DELETE_SHARD -> files.remove("shard-" + number);
             }
         }
@@ -129,6 +132,8 @@ class LocalMigrationTest {
         FINISH_ROW_FILE,
         START_INDEX,
         FINISH_INDEX,
+        START_CELL_FILE,
+        FINISH_CELL_FILE,
         DELETE_SHARD
     }
 }

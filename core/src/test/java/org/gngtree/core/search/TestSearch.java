@@ -6,8 +6,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.gngtree.core.cells.BoxFilter;
+import org.gngtree.core.cells.CellFile;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.shard.IndexWriter;
@@ -20,11 +25,21 @@ final class TestSearch implements RowStore {
     final List<ShardIndex> shards = new ArrayList<>();
     final List<Integer> roundRowCounts = new ArrayList<>();
     private final RowBlock rows;
+    private final Map<ShardIndex, CellFile> exactCells = new HashMap<>();
+    private final Map<ShardIndex, CellFile> decodedCells = new HashMap<>();
+    private Map<ShardIndex, CellFile> selectedCells = Map.of();
 
     TestSearch(RowBlock rows, List<List<Subtree>> subtrees) throws IOException {
         this.rows = rows;
         for (List<Subtree> shardSubtrees : subtrees) {
-            shards.add(openFile(writeFile(shardSubtrees)));
+            ShardIndex shard = openFile(writeFile(shardSubtrees));
+            shards.add(shard);
+            ByteArrayOutputStream file = new ByteArrayOutputStream();
+            CellFileWriter.writeFromSubtrees(file, TestIndex.INSTANCE_ID, shard.getSummary(), shardSubtrees);
+            exactCells.put(shard, openCells(file, shard));
+            file.reset();
+            CellFileWriter.writeFromCodes(file, TestIndex.INSTANCE_ID, shard);
+            decodedCells.put(shard, openCells(file, shard));
         }
     }
 
@@ -43,20 +58,43 @@ final class TestSearch implements RowStore {
         return ShardIndex.open(new ArrayByteSource(file), TestIndex.INSTANCE_ID);
     }
 
+    private static CellFile openCells(ByteArrayOutputStream file, ShardIndex shard) throws IOException {
+        return CellFile.open(new ArrayByteSource(file.toByteArray()), TestIndex.INSTANCE_ID, shard.getSummary());
+    }
+
     /** Returns a task on all shards, without a router or a bound. */
     ScopedQuery createTask(Query query) {
         return ScopedQuery.create(shards, query, Double.POSITIVE_INFINITY);
     }
 
     Hits runTask(ScopedQuery task) throws IOException {
-        return Objects.requireNonNull(
-                SharedScan.run(List.of(task), this).getFirst().hits());
+        return Objects.requireNonNull(runWithEachCellFile(task).getLast().hits());
+    }
+
+    /** Runs a box with exact cells, with decoded cells and without any, and checks that the answers are equal. Runs another query once. */
+    List<SearchResult> runWithEachCellFile(ScopedQuery task) throws IOException {
+        List<Map<ShardIndex, CellFile>> variants =
+                task.query() instanceof Query.Box ? List.of(exactCells, decodedCells, Map.of()) : List.of(Map.of());
+        List<SearchResult> results = new ArrayList<>();
+        for (Map<ShardIndex, CellFile> cells : variants) {
+            selectedCells = cells;
+            roundRowCounts.clear();
+            results.addAll(SharedScan.run(List.of(task), this));
+            assertThat(results.getLast().hits()).isEqualTo(results.getFirst().hits());
+        }
+        return results;
+    }
+
+    @Override
+    public boolean filterRows(ShardIndex shard, BoxFilter filter) {
+        CellFile file = selectedCells.get(shard);
+        assertThat(file == null || file.tryFilterRows(filter)).isTrue();
+        return file != null;
     }
 
     /** Checks the answer to {@code query}, and leaves only its rounds in {@link #roundRowCounts}. */
     SearchCounts checkQuery(Query query) throws IOException {
-        roundRowCounts.clear();
-        SearchResult result = SharedScan.run(List.of(createTask(query)), this).getFirst();
+        SearchResult result = runWithEachCellFile(createTask(query)).getLast();
         assertThat(result.hits()).isEqualTo(IndependentScan.scanRows(rows, query));
         assertThat(result.counts().getFilteredRowCount())
                 .isBetween(result.counts().getComparedRowCount(), (long) rows.getRowCount());

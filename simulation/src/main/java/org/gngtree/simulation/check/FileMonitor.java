@@ -62,7 +62,10 @@ public final class FileMonitor implements ClusterListener {
             Set<String> fileNames = node.getMachine().getDisk().getFiles().keySet();
             for (String name : fileNames) {
                 Blob blob = catalog.blobs()
-                        .get(BlobKind.ROWS.matchesName(name) ? BlobNames.getSiblingName(name, BlobKind.INDEX) : name);
+                        .get(
+                                BlobKind.ROWS.matchesName(name) || BlobKind.CELLS.matchesName(name)
+                                        ? BlobNames.getSiblingName(name, BlobKind.INDEX)
+                                        : name);
                 // Every node may keep the manifests of the retained versions.
                 boolean isExpected = blob == null
                         ? HistoryMarker.isMarkerName(name) || isDamageMarker(name, fileNames)

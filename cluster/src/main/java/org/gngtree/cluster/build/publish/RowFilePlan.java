@@ -7,7 +7,6 @@ import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.tree.Subtree;
 
@@ -39,15 +38,13 @@ public sealed interface RowFilePlan {
                     .mapToLong(subtree -> estimateDiskBytes(
                             subtree.root().rowCount(), subtree.rows().getDimension()))
                     .sum();
-            Tasks.tryAction("Storing " + name, () -> {
-                try (TemporaryFile file = store.createTemporaryFile(expectedBytes)) {
-                    file.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-                        RowFileWriter.write(output, name, subtrees);
-                        return true;
-                    });
-                    file.commitAs(name);
-                }
-            });
+            Tasks.tryAction(
+                    "Storing " + name,
+                    () -> store.storeContents(
+                            name,
+                            expectedBytes,
+                            Scheduler.WorkClass.BACKGROUND,
+                            output -> RowFileWriter.write(output, name, subtrees)));
         }
     }
 

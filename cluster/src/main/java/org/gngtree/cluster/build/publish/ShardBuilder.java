@@ -13,15 +13,19 @@ import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.shard.IndexWriter;
@@ -137,8 +141,25 @@ public final class ShardBuilder {
                         .storeRows(store, job.key().getRowsName(request.shardIndex()), subtrees);
                 return true;
             });
+            recordStep(
+                    request,
+                    "Write cells of",
+                    () -> storeCells(BlobNames.getSiblingName(name, BlobKind.CELLS), summary, subtrees));
             return new ShardResult(blob, summary.toBytes());
         }
+    }
+
+    /** A failure is ignored, since no answer needs the file. */
+    private boolean storeCells(String name, ShardSummary summary, List<Subtree> subtrees) {
+        long expectedBytes = CellFileWriter.estimateFileSize(
+                summary.getRowCount(), subtrees.getFirst().rows().getDimension());
+        return Tasks.tryAction(
+                "Storing " + name,
+                () -> store.storeContents(
+                        name,
+                        expectedBytes,
+                        Scheduler.WorkClass.BACKGROUND,
+                        output -> CellFileWriter.writeFromSubtrees(output, name, summary, subtrees)));
     }
 
     private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.workspace;
 
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.gng.TreeParameters;
 
 /** The size estimates and limits of a build. None of them affects the tree. */
@@ -51,9 +52,10 @@ public final class BuildSizing {
         return rowCount * (codeBytes + ROW_OVERHEAD_BYTES + parameters.estimateTreeBytesPerRow(dimension));
     }
 
-    /** Returns the disk space that a build needs in the whole cluster for its index files and its shuffle files. */
+    /** Returns the disk space that a build needs in the whole cluster for its index files, cell files and shuffle files. */
     public static long estimateDiskBytes(TreeParameters parameters, long rowCount, int dimension, int replicaCount) {
         return estimateIndexBytes(parameters, rowCount, dimension) * replicaCount
+                + CellFileWriter.estimateFileSize(rowCount, dimension)
                 + estimateEncodedBytes(rowCount, dimension);
     }
 

@@ -38,12 +38,19 @@ public final class RowFileRefiller {
     private final ShardCache shards;
     private final ShardRoles roles;
     private final InputRows inputRows;
+    private final CellFileRefiller cellRefiller;
 
     /** When each index file was first seen without its row file. */
     private final Map<String, Long> missingNanoTimes = new HashMap<>();
 
     public RowFileRefiller(
-            NodeContext node, BlobStore store, ShardCache shards, ShardRoles roles, InputRows inputRows) {
+            NodeContext node,
+            BlobStore store,
+            ShardCache shards,
+            ShardRoles roles,
+            InputRows inputRows,
+            CellFileRefiller cellRefiller) {
+        this.cellRefiller = cellRefiller;
         this.node = node;
         this.store = store;
         this.shards = shards;
@@ -112,8 +119,9 @@ public final class RowFileRefiller {
                 });
             }
             file.commitAs(rowsName);
-            return true;
         }
+        cellRefiller.writeCellFile(indexName);
+        return true;
     }
 
     /** Runs {@code step} as background work, and moves what it has written from {@code output} to {@code file}. */

@@ -16,7 +16,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 
 /**
- * Reads the rows that queries will request from this worker into the page cache, once each: the row files of the shards that
+ * Reads the rows that queries will request from this worker into the page cache, once each: the cell and row files of the shards that
  * it answers for, and its share of the input of versions without row files. Builds bypass that cache, and queries touch so
  * few rows that they would take hours to fill it. Used by one thread.
  */
@@ -37,15 +37,16 @@ public final class RowPreloader {
         this.roles = roles;
     }
 
-    /** Loads the files that are not loaded yet, as far as they fit together. Published ones go first. */
+    /** Loads the files that are not loaded yet, as far as they fit together. Published ones go first, and cell files before rows. */
     public void preloadRows() {
 
         Set<String> chunkNames = listSearchedChunks();
         List<String> names = store.listIntactNames().stream()
-                .filter(name -> BlobKind.ROWS.matchesName(name)
+                .filter(name -> BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE
                         ? roles.isPreferred(BlobNames.getSiblingName(name, BlobKind.INDEX))
                         : chunkNames.contains(name))
-                .sorted(Comparator.comparing(name -> !roles.isPublished(name)))
+                .sorted(Comparator.comparing((String name) -> !roles.isPublished(name))
+                        .thenComparing(name -> !BlobKind.CELLS.matchesName(name)))
                 .toList();
         loadedNames.retainAll(names);
         long freeBytes = node.memory().getFractionBytes(MemoryPool.PAGE_CACHE_FRACTION);

@@ -2,7 +2,9 @@ package org.gngtree.cluster.query.worker;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanDriver {
     private static final Duration REMOTE_ROUND_TIMEOUT = Duration.ofSeconds(1);
+    private static final double[] NO_VALUES = {};
 
     private final Tasks tasks;
     private final SearchScheduler.Job job;
@@ -52,15 +55,15 @@ final class ScanDriver {
     /** Returns false once the scan has finished, or needs rows that no row file provides. */
     private boolean runStep() {
         if (scan == null) {
-            scan = new SharedScan(queries);
+            scan = new SharedScan(queries, rows);
         }
         if (measurements.size() < requests.size()) {
             RowRequest request = requests.get(measurements.size());
-            ShardRows.PartialMeasurements measured = rows.measureLocally(List.of(request));
-            if (!measured.isComplete()) {
+            Optional<double[]> measured = rows.measureLocally(request);
+            if (measured.isEmpty()) {
                 missingRequests.put(measurements.size(), request);
             }
-            measurements.addAll(measured.values());
+            measurements.add(measured.orElse(NO_VALUES));
         } else if (!missingRequests.isEmpty()) {
             return false;
         } else if (!requests.isEmpty()) {
@@ -80,7 +83,9 @@ final class ScanDriver {
     private boolean measureRemotely() {
         // These calls are hedged themselves, and another replica would have to make the same ones.
         job.expectProgressWithin(REMOTE_ROUND_TIMEOUT);
-        measurements = rows.completeRemotely(new ShardRows.PartialMeasurements(measurements, missingRequests));
+        Iterator<double[]> measured =
+                rows.measureRemotely(List.copyOf(missingRequests.values())).iterator();
+        missingRequests.keySet().forEach(index -> measurements.set(index, measured.next()));
         missingRequests.clear();
         return true;
     }

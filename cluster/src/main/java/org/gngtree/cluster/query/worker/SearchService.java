@@ -40,7 +40,7 @@ public final class SearchService {
     private final BlobStore store;
     private final ManifestCache manifests;
     private final WorkerSearch.Services services;
-    private final SearchScheduler searchScheduler;
+
     private final RunningRequests runningRequests = new RunningRequests();
 
     public SearchService(
@@ -50,7 +50,6 @@ public final class SearchService {
         this.store = store;
         services = new WorkerSearch.Services(node, shards, rowServices);
         admission = new ReplyAdmission(node.memory(), node.rpc());
-        searchScheduler = new SearchScheduler(node.scheduler());
     }
 
     public void registerHandlers() {
@@ -77,9 +76,10 @@ public final class SearchService {
             SearchRequest request, RpcMethod.Purpose purpose, ToLongFunction<Query> hitLimit) {
         long startNanoTime = node.scheduler().getNanoTime();
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
-        SearchScheduler.Job job = searchScheduler.admitJob(
-                ReplyAdmission.getMaxWait(purpose),
-                !isInteractive || request.shardQueries().size() > 1);
+        SearchScheduler.Job job = node.searchScheduler()
+                .admitJob(
+                        ReplyAdmission.getMaxWait(purpose),
+                        !isInteractive || request.shardQueries().size() > 1);
         Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
         SearchWaves waves = SearchWaves.planWaves(
                 request.shardQueries(),

@@ -1,0 +1,169 @@
+package org.gngtree.core.cells;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.codes.SegmentDecoder;
+import org.gngtree.core.data.Buffers;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowReader;
+import org.gngtree.core.io.FileHeader;
+import org.gngtree.core.io.SectionWriter;
+import org.gngtree.core.kernel.Hashes;
+import org.gngtree.core.shard.IndexSegment;
+import org.gngtree.core.shard.IndexSubtree;
+import org.gngtree.core.shard.SegmentSpan;
+import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.SubtreeSummary;
+import org.gngtree.core.tree.Subtree;
+
+/**
+ * Writes a {@link CellFile}: the header, a frame with the int32 dimension and a byte that is 1 if the cells are exact, and the groups of
+ * consecutive rows. A group is a frame with its {@link CellGrid}, one column per axis and, unless the cells are exact, a column of errors.
+ * A column is a section of records with one byte for each of 64 rows. The caller flushes and closes the output.
+ */
+public final class CellFileWriter {
+    private static final String FORMAT_NAME = "cells";
+    private static final int VERSION_INITIAL = 1;
+    private static final int MAX_GROUP_TILE_COUNT = 16;
+
+    /** Bounds the buffer of a group, unless that has a single tile. */
+    private static final int MAX_GROUP_VALUE_COUNT = 1 << 20;
+
+    private final SectionWriter writer;
+    private final int dimension;
+    private final boolean isExact;
+    private final float[] values;
+    private final double[] errors;
+    private final byte[][] columns;
+    private int rowCount;
+
+    private CellFileWriter(OutputStream output, String instanceId, ShardSummary summary, boolean isExact)
+            throws IOException {
+        List<SubtreeSummary> subtrees = summary.decodeSubtrees();
+        this.isExact = isExact;
+        dimension = subtrees.getFirst().region().box().lower().length;
+        int capacity = (int) Math.min(summary.getRowCount(), getGroupRowCount(dimension));
+        values = new float[capacity * dimension];
+        errors = new double[capacity];
+        columns = new byte[dimension + (isExact ? 0 : 1)][Math.ceilDiv(capacity, Long.SIZE) * Long.SIZE];
+        writer = new SectionWriter(output, createHeader(instanceId));
+        writer.writeFrame(Buffers.encode(
+                Integer.BYTES + 1, buffer -> buffer.putInt(dimension).put((byte) (isExact ? 1 : 0))));
+        writer.extendSalt(computeContentKey(subtrees, isExact));
+    }
+
+    /** Writes the exact cells of a shard that has just been built. */
+    public static void writeFromSubtrees(
+            OutputStream output, String instanceId, ShardSummary summary, List<Subtree> subtrees) throws IOException {
+        CellFileWriter file = new CellFileWriter(output, instanceId, summary, true);
+        for (Subtree subtree : subtrees) {
+            for (int row : subtree.rowOrder()) {
+                file.addRow(subtree.rows().getValues(), row * file.dimension, 0);
+            }
+        }
+        file.writeGroup();
+    }
+
+    /** Writes the same bytes as {@link #writeFromSubtrees}, from the shard's stored rows. */
+    public static void writeFromRows(OutputStream output, String instanceId, ShardSummary summary, RowReader rows)
+            throws IOException {
+        CellFileWriter file = new CellFileWriter(output, instanceId, summary, true);
+        for (int firstRow = 0; firstRow < summary.getRowCount(); firstRow += BoxFilter.TILE_ROW_COUNT) {
+            RowBlock block = rows.readRows(
+                    firstRow, new long[(int) Math.min(BoxFilter.TILE_ROW_COUNT, summary.getRowCount() - firstRow)]);
+            for (int row = 0; row < block.getRowCount(); row++) {
+                file.addRow(block.getValues(), row * file.dimension, 0);
+            }
+        }
+        file.writeGroup();
+    }
+
+    /** Writes the cells of the points that the codes of {@code shard} decode to, and each point's error. */
+    public static void writeFromCodes(OutputStream output, String instanceId, ShardIndex shard) throws IOException {
+        CellFileWriter file = new CellFileWriter(output, instanceId, shard.getSummary(), false);
+        for (IndexSubtree subtree : shard.getSubtrees()) {
+            file.addSpan(subtree, subtree.getSpan());
+        }
+        file.writeGroup();
+    }
+
+    /** Returns about the size of a file. */
+    public static long estimateFileSize(long rowCount, int dimension) {
+        return rowCount * (dimension + 1);
+    }
+
+    static FileHeader createHeader(String instanceId) {
+        return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
+    }
+
+    static long computeContentKey(List<SubtreeSummary> subtrees, boolean isExact) {
+        return subtrees.stream()
+                .mapToLong(subtree -> Buffers.wrap(subtree.hash()).getLong())
+                .reduce(isExact ? 1 : 0, Hashes::combine);
+    }
+
+    /** The buffer stays just below 4 MiB, from which the collector of a node would give it a region of its own. */
+    static int getGroupRowCount(int dimension) {
+        return Math.clamp((MAX_GROUP_VALUE_COUNT - 1) / dimension / BoxFilter.TILE_ROW_COUNT, 1, MAX_GROUP_TILE_COUNT)
+                * BoxFilter.TILE_ROW_COUNT;
+    }
+
+    private void addSpan(IndexSubtree subtree, SegmentSpan span) throws IOException {
+        for (SegmentSpan part : span.parts()) {
+            addSpan(subtree, part);
+        }
+        if (!span.isSegment()) {
+            return;
+        }
+        IndexSegment segment = subtree.getSegment(span);
+        CodeSegment codes = segment.getCodes();
+        SegmentDecoder decoder = codes == null ? null : new SegmentDecoder(codes);
+        for (int row = span.firstRow(); row < span.endRow(); row++) {
+            if (decoder != null && segment.countCodes(row, row + 1) > 0) {
+                addRow(decoder.decodeNextRow(), 0, decoder.getError());
+            } else {
+                // The index holds the values of this row, so no search reads its cells.
+                addRow(span.nodes().getFirst().box().lower(), 0, Double.POSITIVE_INFINITY);
+            }
+        }
+    }
+
+    private void addRow(float[] source, int offset, double error) throws IOException {
+        if (rowCount == errors.length) {
+            writeGroup();
+        }
+        System.arraycopy(source, offset, values, rowCount * dimension, dimension);
+        errors[rowCount++] = error;
+    }
+
+    private void writeGroup() throws IOException {
+        CellGrid grid = CellGrid.fitRows(values, rowCount, dimension, !isExact);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            encodeRecords(grid, firstRow, Math.min(rowCount, firstRow + Long.SIZE));
+        }
+        for (int row = 0; row < rowCount && !isExact; row++) {
+            columns[dimension][row] = (byte) grid.countCells(errors[row]);
+        }
+        writer.writeFrame(grid.toBytes());
+        for (byte[] column : columns) {
+            writer.writeRecords(
+                    Long.SIZE,
+                    Math.ceilDiv(rowCount, Long.SIZE),
+                    (record, bytes, offset) -> System.arraycopy(column, record * Long.SIZE, bytes, offset, Long.SIZE));
+        }
+        rowCount = 0;
+    }
+
+    /** Transposes few enough rows to keep them in the L1 cache. */
+    private void encodeRecords(CellGrid grid, int firstRow, int endRow) {
+        for (int axis = 0; axis < dimension; axis++) {
+            byte[] column = columns[axis];
+            for (int row = firstRow; row < endRow; row++) {
+                column[row] = (byte) grid.findCell(axis, values[row * dimension + axis]);
+            }
+        }
+    }
+}
