@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.gngtree.cluster.config.Release;
+import org.gngtree.api.Release;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.gngtree.cluster.config.Release;
+import org.gngtree.api.Release;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;

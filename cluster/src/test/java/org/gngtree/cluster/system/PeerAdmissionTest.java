@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.UUID;
-import org.gngtree.cluster.config.Release;
+import org.gngtree.api.Release;
 import org.junit.jupiter.api.Test;
 
 class PeerAdmissionTest {

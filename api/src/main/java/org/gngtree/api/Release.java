@@ -1,4 +1,4 @@
-package org.gngtree.cluster.config;
+package org.gngtree.api;
 
 import java.io.IOException;
 import java.io.InputStream;
