@@ -60,6 +60,27 @@ class LauncherIT {
         launcher.runCommand("build", "list").assertFailure("GNGTREE_ENDPOINT");
     }
 
+    /** The jar of jHDF has a configuration that logs to standard output. Its copies precede the other jars in almost any order. */
+    @Test
+    void logConfigurationDoesNotDependOnTheOrderOfTheJars() throws Exception {
+        Launcher launcher = new Launcher(copyDistribution(directory), directory, Map.of());
+        Path libraryJar;
+        try (var jars = Files.newDirectoryStream(directory.resolve("lib"), "jhdf-*.jar")) {
+            libraryJar = jars.iterator().next();
+        }
+        for (int index = 0; index < 200; index++) {
+            Files.createLink(libraryJar.resolveSibling("copy-" + index + ".jar"), libraryJar);
+        }
+        Path rows =
+                Path.of("../formats/src/test/resources/samples/contiguous.hdf5").toAbsolutePath();
+
+        CommandResult result =
+                launcher.runCommand("local", "build", rows, "--output", directory.resolve("index"), "--json");
+
+        assertThat(result.assertSuccess().out()).startsWith("{");
+        assertThat(result.out() + result.err()).doesNotContain("jhdf");
+    }
+
     @Test
     void passesExtraJavaOptions() throws Exception {
         CommandResult result = Launcher.create(directory)
