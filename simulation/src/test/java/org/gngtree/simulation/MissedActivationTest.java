@@ -13,6 +13,7 @@ import org.gngtree.api.BuildState;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.simulation.cluster.Client;
@@ -38,15 +39,40 @@ class MissedActivationTest {
     private final Client client = scripted.client;
     private final List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
 
-    /** The outage outlasts the deletion delay, so the files of version 1 are gone. */
+    /** The outage outlasts the deletion delay, so only the builders, which wait for a leader, keep files of version 1. */
     @ParameterizedTest(name = "worker-0 is paused for {0} s")
     @ValueSource(ints = {0, OUTAGE_SECONDS})
-    void everyWorkerAnswersAfterTheOldFilesAreDeleted(int pauseSeconds) {
+    void everyWorkerAnswersAfterTheDeletionDelay(int pauseSeconds) {
         scripted.runUnchecked(() -> {
             Answer expected = loseMajorityDuringActivation(1);
             client.sleep(Duration.ofSeconds(pauseSeconds));
             resumeWorkers();
             client.sleep(Duration.ofSeconds(OUTAGE_SECONDS - pauseSeconds));
+
+            assertWorkersAnswerFromVersion2(QUERY, expected);
+        });
+    }
+
+    /** Here the majority is lost later, when no other worker can serve version 1 to the paused one. */
+    @Test
+    void firstQueryAfterThePauseSucceedsWithoutTheOldFiles() {
+        scripted.runUnchecked(() -> {
+            Answer expected = buildFirstVersion();
+            List<String> oldIndexNames = cluster.getCommittedCatalog().blobs().keySet().stream()
+                    .filter(BlobKind.INDEX::matchesName)
+                    .toList();
+            workers.getFirst().getMachine().getProcess().pauseProcess();
+            awaitCommit(submitBuild(2));
+            client.sleep(Duration.ofSeconds(2 * OUTAGE_SECONDS));
+            for (SimulatedNode worker : workers.subList(1, workers.size())) {
+                assertThat(worker.getMachine().getDisk().getFiles().keySet())
+                        .doesNotContainAnyElementsOf(oldIndexNames);
+            }
+
+            cluster.listNodes(node -> !node.isWorker())
+                    .subList(0, 2)
+                    .forEach(node -> node.getMachine().killProcess());
+            resumeWorkers();
 
             assertWorkersAnswerFromVersion2(QUERY, expected);
         });
@@ -92,14 +118,7 @@ class MissedActivationTest {
 
     /** Returns the answer of version 1, which has the same rows. The first {@code pausedCount} workers remain paused. */
     private Answer loseMajorityDuringActivation(int pausedCount) {
-        GenerateRequest rows = new GenerateRequest(3000, "uniform", 1L, 4, null);
-        client.callWithRetries("generate", api -> api.generateDataset(DATASET, rows, "rows"));
-        client.callWithRetries("retain", api -> api.setRetention(DATASET, 1, "retention"));
-        long buildId = submitBuild(1);
-        while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
-            client.sleep(Duration.ofMillis(100));
-        }
-        Answer answer = client.callWithRetries("query", api -> api.runQuery(DATASET, QUERY));
+        Answer answer = buildFirstVersion();
 
         List<SimulatedNode> pendingWorkers = new ArrayList<>(workers.subList(pausedCount, workers.size()));
         CompletableFuture<Boolean> outage = new CompletableFuture<>();
@@ -130,6 +149,20 @@ class MissedActivationTest {
         submitBuild(2);
         outage.join();
         return answer;
+    }
+
+    private Answer buildFirstVersion() {
+        GenerateRequest rows = new GenerateRequest(3000, "uniform", 1L, 4, null);
+        client.callWithRetries("generate", api -> api.generateDataset(DATASET, rows, "rows"));
+        client.callWithRetries("retain", api -> api.setRetention(DATASET, 1, "retention"));
+        awaitCommit(submitBuild(1));
+        return client.callWithRetries("query", api -> api.runQuery(DATASET, QUERY));
+    }
+
+    private void awaitCommit(long buildId) {
+        while (client.callWithRetries("poll", api -> api.getBuild(buildId)).state() != BuildState.COMMITTED) {
+            client.sleep(Duration.ofMillis(100));
+        }
     }
 
     /** Makes one attempt, because a retry could follow the outage and would then never end. */
