@@ -27,7 +27,6 @@ import org.gngtree.core.shard.ShardIndex;
  * otherwise from the input chunks. Thread-safe.
  */
 public final class ShardRows implements CellStore {
-    private static final double[] NO_VALUES = {};
 
     private final Scheduler scheduler;
     private final BlobStore store;
