@@ -451,8 +451,11 @@ final class LoopbackGroup implements Closeable {
         for (Path path : DurableFiles.listTree(source)) {
             try {
                 Files.copy(path, target.resolve(source.relativize(path)));
-            } catch (NoSuchFileException _) {
+            } catch (NoSuchFileException error) {
                 // An idle member deletes its bootstrap marker up to a second after its first entry.
+                if (!path.endsWith("bootstrap")) {
+                    throw error;
+                }
             }
         }
     }

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -59,8 +58,8 @@ public final class FileMonitor implements ClusterListener {
             }
         }
         for (SimulatedNode node : cluster.getNodes()) {
-            Set<String> fileNames = node.getMachine().getDisk().getFiles().keySet();
-            for (String name : fileNames) {
+            SimulatedDisk disk = node.getMachine().getDisk();
+            for (String name : disk.getFiles().keySet()) {
                 Blob blob = catalog.blobs()
                         .get(
                                 BlobKind.ROWS.matchesName(name) || BlobKind.CELLS.matchesName(name)
@@ -68,7 +67,7 @@ public final class FileMonitor implements ClusterListener {
                                         : name);
                 // Every node may keep the manifests of the retained versions.
                 boolean isExpected = blob == null
-                        ? HistoryMarker.isMarkerName(name) || isDamageMarker(name, fileNames)
+                        ? HistoryMarker.isMarkerName(name) || marksDamagedFile(name, disk)
                         : blob.replicas().contains(node.getName()) || BlobKind.MANIFEST.matchesName(name);
                 if (!isExpected) {
                     return name + " on " + node.getName() + " is garbage";
@@ -78,8 +77,11 @@ public final class FileMonitor implements ClusterListener {
         return null;
     }
 
-    private static boolean isDamageMarker(String name, Set<String> fileNames) {
-        return name.startsWith("damaged-") && fileNames.contains(name.substring(name.indexOf('-') + 1));
+    private static boolean marksDamagedFile(String name, SimulatedDisk disk) {
+        String markedName = name.substring(name.indexOf('-') + 1);
+        return name.startsWith("damaged-")
+                && disk.getFiles().containsKey(markedName)
+                && !disk.hasIntactFile(markedName);
     }
 
     private void checkDeletion(SimulatedNode node, String fileName, SimulatedFile file) {
