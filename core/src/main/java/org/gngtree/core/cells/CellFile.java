@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
@@ -11,6 +12,7 @@ import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.shard.SubtreeSummary;
 
 /**
  * One byte per value of a shard, along the input axes and column by column, so that a box reads only its most selective axes. The codes
@@ -20,12 +22,12 @@ import org.gngtree.core.shard.ShardSummary;
 public final class CellFile implements Closeable {
     private final ByteSource source;
     private final List<CellGroup> groups;
-    private final int groupRowCount;
+    private final int[] firstRows;
 
-    private CellFile(ByteSource source, List<CellGroup> groups, int groupRowCount) {
+    private CellFile(ByteSource source, List<CellGroup> groups) {
         this.source = source;
         this.groups = groups;
-        this.groupRowCount = groupRowCount;
+        firstRows = groups.stream().mapToInt(CellGroup::firstRow).toArray();
     }
 
     /**
@@ -38,27 +40,29 @@ public final class CellFile implements Closeable {
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
         boolean isExact = shape.get() == 1;
-        reader.extendSalt(CellFileWriter.computeContentKey(expected.decodeSubtrees(), isExact));
-        int groupRowCount = CellFileWriter.getGroupRowCount(dimension);
+        List<SubtreeSummary> subtrees = expected.decodeSubtrees();
+        reader.extendSalt(CellFileWriter.computeContentKey(subtrees, isExact));
         List<CellGroup> groups = new ArrayList<>();
-        for (int firstRow = 0; firstRow < expected.getRowCount(); firstRow += groupRowCount) {
-            int rowCount = (int) Math.min(groupRowCount, expected.getRowCount() - firstRow);
-            CellGrid grid = CellGrid.fromBytes(reader.readFrame());
+        int firstRow = 0;
+        for (int rowCount : CellFileWriter.divideRows(subtrees, dimension)) {
+            CellGrid grid = CellGrid.fromBytes(reader.readFrame(), dimension);
             BlockLayout firstColumn = reader.skipRecords(Long.SIZE, Math.ceilDiv(rowCount, Long.SIZE));
             reader.skipBytes(
                     (firstColumn.getEndPosition() - firstColumn.position()) * (isExact ? dimension - 1 : dimension));
-            groups.add(new CellGroup(source, firstRow, grid, firstColumn, isExact));
+            groups.add(new CellGroup(source, firstRow, firstRow + rowCount, grid, firstColumn, isExact));
+            firstRow += rowCount;
         }
         reader.checkEndOfFile();
-        return new CellFile(source, groups, groupRowCount);
+        return new CellFile(source, groups);
     }
 
     /** Narrows the rows of {@code filter}, which must have some. */
     public void filterRows(BoxFilter filter) throws IOException {
-        filter.rankAxes();
-        for (CellGroup group :
-                groups.subList(filter.getFirstRow() / groupRowCount, Math.ceilDiv(filter.getEndRow(), groupRowCount))) {
-            filter.filterGroup(group);
+        int position = Arrays.binarySearch(firstRows, filter.getFirstRow());
+        for (int index = position >= 0 ? position : -position - 2;
+                index < firstRows.length && firstRows[index] < filter.getEndRow();
+                index++) {
+            filter.filterGroup(groups.get(index));
         }
     }
 

@@ -2,7 +2,10 @@ package org.gngtree.core.cells;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.codes.SegmentDecoder;
 import org.gngtree.core.data.Buffers;
@@ -27,7 +30,7 @@ import org.gngtree.core.tree.Subtree;
 public final class CellFileWriter {
     private static final String FORMAT_NAME = "cells";
     private static final int VERSION_INITIAL = 1;
-    private static final int MAX_GROUP_TILE_COUNT = 16;
+    static final int MAX_GROUP_TILE_COUNT = 16;
 
     /** Bounds the buffer of a group, unless that has a single tile. */
     private static final int MAX_GROUP_VALUE_COUNT = 1 << 20;
@@ -38,6 +41,9 @@ public final class CellFileWriter {
     private final float[] values;
     private final double[] errors;
     private final byte[][] columns;
+    private final int[] packedCells;
+    private final PrimitiveIterator.OfInt groupRowCounts;
+    private int groupRowCount;
     private int rowCount;
 
     private CellFileWriter(OutputStream output, String instanceId, ShardSummary summary, boolean isExact)
@@ -45,10 +51,13 @@ public final class CellFileWriter {
         List<SubtreeSummary> subtrees = summary.decodeSubtrees();
         this.isExact = isExact;
         dimension = subtrees.getFirst().region().box().lower().length;
-        int capacity = (int) Math.min(summary.getRowCount(), getGroupRowCount(dimension));
+        int[] rowCounts = divideRows(subtrees, dimension);
+        groupRowCounts = Arrays.stream(rowCounts).iterator();
+        int capacity = Math.ceilDiv(Arrays.stream(rowCounts).max().orElseThrow(), Long.SIZE) * Long.SIZE;
         values = new float[capacity * dimension];
         errors = new double[capacity];
-        columns = new byte[dimension + (isExact ? 0 : 1)][Math.ceilDiv(capacity, Long.SIZE) * Long.SIZE];
+        columns = new byte[dimension + (isExact ? 0 : 1)][capacity];
+        packedCells = new int[Long.SIZE / Integer.BYTES * dimension];
         writer = new SectionWriter(output, createHeader(instanceId));
         writer.writeFrame(Buffers.encode(
                 Integer.BYTES + 1, buffer -> buffer.putInt(dimension).put((byte) (isExact ? 1 : 0))));
@@ -64,7 +73,6 @@ public final class CellFileWriter {
                 file.addRow(subtree.rows().getValues(), row * file.dimension, 0);
             }
         }
-        file.writeGroup();
     }
 
     /** Writes the same bytes as {@link #writeFromSubtrees}, from the shard's stored rows. */
@@ -78,7 +86,6 @@ public final class CellFileWriter {
                 file.addRow(block.getValues(), row * file.dimension, 0);
             }
         }
-        file.writeGroup();
     }
 
     /** Writes the cells of the points that the codes of {@code shard} decode to, and each point's error. */
@@ -87,7 +94,6 @@ public final class CellFileWriter {
         for (IndexSubtree subtree : shard.getSubtrees()) {
             file.addSpan(subtree, subtree.getSpan());
         }
-        file.writeGroup();
     }
 
     /** Returns about the size of a file. */
@@ -105,8 +111,24 @@ public final class CellFileWriter {
                 .reduce(isExact ? 1 : 0, Hashes::combine);
     }
 
+    /** Returns the row count of each group. Groups end with subtrees, so that their rows are similar, but small subtrees join the next. */
+    static int[] divideRows(List<SubtreeSummary> subtrees, int dimension) {
+        IntStream.Builder rowCounts = IntStream.builder();
+        int pendingRowCount = 0;
+        for (int index = 0; index < subtrees.size(); index++) {
+            pendingRowCount += subtrees.get(index).rowCount();
+            boolean endsGroup = pendingRowCount >= BoxFilter.TILE_ROW_COUNT || index == subtrees.size() - 1;
+            while (endsGroup && pendingRowCount > 0) {
+                int count = Math.min(pendingRowCount, getMaxGroupRowCount(dimension));
+                rowCounts.add(count);
+                pendingRowCount -= count;
+            }
+        }
+        return rowCounts.build().toArray();
+    }
+
     /** The buffer stays just below 4 MiB, from which the collector of a node would give it a region of its own. */
-    static int getGroupRowCount(int dimension) {
+    private static int getMaxGroupRowCount(int dimension) {
         return Math.clamp((MAX_GROUP_VALUE_COUNT - 1) / dimension / BoxFilter.TILE_ROW_COUNT, 1, MAX_GROUP_TILE_COUNT)
                 * BoxFilter.TILE_ROW_COUNT;
     }
@@ -132,17 +154,20 @@ public final class CellFileWriter {
     }
 
     private void addRow(float[] source, int offset, double error) throws IOException {
-        if (rowCount == errors.length) {
-            writeGroup();
+        if (rowCount == 0) {
+            groupRowCount = groupRowCounts.nextInt();
         }
         System.arraycopy(source, offset, values, rowCount * dimension, dimension);
         errors[rowCount++] = error;
+        if (rowCount == groupRowCount) {
+            writeGroup();
+        }
     }
 
     private void writeGroup() throws IOException {
         CellGrid grid = CellGrid.fitRows(values, rowCount, dimension, !isExact);
         for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
-            encodeRecords(grid, firstRow, Math.min(rowCount, firstRow + Long.SIZE));
+            encodeRecords(grid, firstRow);
         }
         for (int row = 0; row < rowCount && !isExact; row++) {
             columns[dimension][row] = (byte) grid.countCells(errors[row]);
@@ -157,12 +182,21 @@ public final class CellFileWriter {
         rowCount = 0;
     }
 
-    /** Transposes few enough rows to keep them in the L1 cache. */
-    private void encodeRecords(CellGrid grid, int firstRow, int endRow) {
+    /** Transposes 64 rows, which stay in the L1 cache. Rows after the end of the group are padding. */
+    private void encodeRecords(CellGrid grid, int firstRow) {
+        for (int row = 0; row < Long.SIZE; row += Integer.BYTES) {
+            CellKernels.SELECTED.encodeFourRows(
+                    grid, values, (firstRow + row) * dimension, packedCells, row / Integer.BYTES * dimension);
+        }
         for (int axis = 0; axis < dimension; axis++) {
             byte[] column = columns[axis];
-            for (int row = firstRow; row < endRow; row++) {
-                column[row] = (byte) grid.findCell(axis, values[row * dimension + axis]);
+            for (int word = 0; word < Long.SIZE / Long.BYTES; word++) {
+                int index = 2 * word * dimension + axis;
+                Buffers.LONGS.set(
+                        column,
+                        firstRow + word * Long.BYTES,
+                        Integer.toUnsignedLong(packedCells[index])
+                                | ((long) packedCells[index + dimension] << Integer.SIZE));
             }
         }
     }

@@ -4,7 +4,7 @@ import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.BlockLayout;
 
 /** The location of one group of a {@link CellFile}. */
-record CellGroup(ByteSource source, int firstRow, CellGrid grid, BlockLayout firstColumn, boolean isExact) {
+record CellGroup(ByteSource source, int firstRow, int endRow, CellGrid grid, BlockLayout firstColumn, boolean isExact) {
     BlockLayout getColumn(int axis) {
         long position = firstColumn.position() + axis * (firstColumn.getEndPosition() - firstColumn.position());
         return new BlockLayout(position, firstColumn.recordSize(), firstColumn.recordCount(), firstColumn.salt());

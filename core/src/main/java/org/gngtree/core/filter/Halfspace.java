@@ -26,6 +26,9 @@ public record Halfspace(double[] normal, double squaredLength, double offset, do
      * @param halfDiagonal the length of {@code halfWidths}
      */
     public boolean intersectsBox(double[] halfWidths, double halfDiagonal) {
+        if (offset <= 0) {
+            return true;
+        }
         double extent = 0;
         for (int axis = 0; axis < normal.length; axis++) {
             extent += Math.abs(normal[axis]) * halfWidths[axis];

@@ -62,6 +62,11 @@ public final class SplitPlanes {
         Arrays.setAll(inverseSeparations, index -> separations[index] == 0 ? 0 : 1 / separations[index]);
     }
 
+    /** Returns whether further planes may raise the squared distance {@code lowerBound} to {@code limit}. */
+    public static boolean isWorthRefining(double lowerBound, double limit) {
+        return lowerBound * MAX_EXPECTED_GROWTH >= limit;
+    }
+
     private double[] measureCentres(float[] vector) {
         double[] distances = new double[childCount];
         for (int child = 0; child < childCount; child++) {
@@ -147,7 +152,7 @@ public final class SplitPlanes {
                 offset = newOffset;
                 // The normal ends on the boundary of the half-space, so these are equal up to rounding.
                 squaredLength = offset;
-                if (squaredLength * MAX_EXPECTED_GROWTH < limit) {
+                if (!isWorthRefining(squaredLength, limit)) {
                     break;
                 }
             }

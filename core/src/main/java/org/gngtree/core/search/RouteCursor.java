@@ -56,8 +56,14 @@ final class RouteCursor {
         for (RouteNode child : node.children()) {
             double planeBound = bounds == null ? 0 : bounds.computeLowerBound(child.childIndex());
             if (planeBound <= shape.getSquaredExtent(limit)) {
-                double childBound = shape instanceof QueryShape.Ball ? Math.max(lowerBound, planeBound) : lowerBound;
-                entries.add(new Entry(childBound, child, halfspace, bounds));
+                // The extent of a box never shrinks, so a half-space that stays far within it is of no use.
+                boolean isBall = shape instanceof QueryShape.Ball;
+                boolean needsPlanes = isBall || SplitPlanes.isWorthRefining(planeBound, shape.getSquaredExtent(limit));
+                entries.add(new Entry(
+                        isBall ? Math.max(lowerBound, planeBound) : lowerBound,
+                        child,
+                        halfspace,
+                        needsPlanes ? bounds : null));
             }
         }
     }
@@ -70,7 +76,7 @@ final class RouteCursor {
     /** A subtree, and a lower bound of the distance of its rows. */
     record Match(RouteNode node, double lowerBound) {}
 
-    /** @param siblings null for the root and below a split by id */
+    /** @param siblings null if the node keeps its parent's half-space */
     private record Entry(
             double lowerBound, RouteNode node, Halfspace parentHalfspace, SplitPlanes.@Nullable ChildBounds siblings)
             implements Comparable<Entry> {

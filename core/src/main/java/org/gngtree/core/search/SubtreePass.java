@@ -90,14 +90,13 @@ final class SubtreePass {
             SegmentSpan span, IndexSegment segment, int firstRow, int endRow, List<Cursor> accepted) {
         accepted.forEach(cursor -> cursor.scanner.scanExactLeaves(segment));
         CodeSegment codes = segment.getCodes();
-        if (codes == null || segment.countCodes(firstRow, endRow) == 0) {
+        if (codes == null || (!segment.getExactLeaves().isEmpty() && segment.countCodes(firstRow, endRow) == 0)) {
             return;
         }
-        List<IndexNode> codedLeaves = segment.findLeaves(0, codes.getRowCount());
         List<CodeProbe> probes = new ArrayList<>(accepted.size());
         List<CandidateSink> sinks = new ArrayList<>(accepted.size());
         for (Cursor cursor : accepted) {
-            if (!cursor.scanner.scanCells(span, codedLeaves)) {
+            if (!cursor.scanner.scanCells(span, segment)) {
                 probes.add(cursor.scanner.getProbe());
                 sinks.add(cursor.scanner.createSink(segment, firstRow, endRow));
             }

@@ -1,6 +1,5 @@
 package org.gngtree.core.search;
 
-import java.util.List;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
@@ -93,17 +92,16 @@ final class VisitScanner {
     }
 
     /** Scans the coded leaves of a segment for a box without their codes. Returns false, and has no effect, if the codes are needed. */
-    boolean scanCells(SegmentSpan span, List<IndexNode> codedLeaves) {
+    boolean scanCells(SegmentSpan span, IndexSegment segment) {
         BoxFilter filter = search.getBoxFilter();
-        if (filter == null) {
+        if (filter == null || (filter.hasUnselectiveAxes() && search.hasUnrotatedCodes(visit.shard()))) {
             return false;
         }
         filter.startSegment(subtree.getRoot().box(), span);
         int rowCount = 0;
-        for (IndexNode leaf : codedLeaves) {
-            if (candidates.canAccept(leaf.minId(), leaf.maxId(), 0) && filter.addLeaf(leaf)) {
-                rowCount += leaf.rowCount();
-            }
+        boolean needsLeaves = filter.testsLeaves() || !segment.getExactLeaves().isEmpty();
+        for (IndexNode node : needsLeaves ? segment.getCodedLeaves() : span.nodes()) {
+            rowCount += candidates.canAccept(node.minId(), node.maxId(), 0) ? filter.addNode(node) : 0;
         }
         if (filter.needsCells() && !search.filterByCells(visit.shard(), filter)) {
             return false;

@@ -60,6 +60,11 @@ public final class IndexSegment {
         return exactLeaves;
     }
 
+    /** Returns the other leaves, in row order. The list must not be modified. */
+    public List<IndexNode> getCodedLeaves() {
+        return codedLeaves;
+    }
+
     /** Returns null if all leaves are stored exactly. */
     public @Nullable CodeSegment getCodes() {
         return codes;
