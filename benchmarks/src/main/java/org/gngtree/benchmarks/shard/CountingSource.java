@@ -21,6 +21,11 @@ record CountingSource(ByteSource source, AtomicLong pageCount) implements ByteSo
     }
 
     @Override
+    public ByteSource mapContents() {
+        return new CountingSource(source.mapContents(), pageCount);
+    }
+
+    @Override
     public void close() throws IOException {
         source.close();
     }

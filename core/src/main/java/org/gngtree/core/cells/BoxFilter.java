@@ -19,11 +19,6 @@ public final class BoxFilter {
     /** The leaves of one in this many segments are tested regardless, to keep that share up to date. */
     private static final int LEAF_SAMPLE_INTERVAL = 32;
 
-    /** From this mean number of columns per row, over at least that many tiles, unrotated codes in memory are faster. */
-    private static final int MIN_UNSELECTIVE_COLUMN_COUNT = 11;
-
-    private static final int MIN_SAMPLE_TILE_COUNT = 128;
-
     private final Hyperbox box;
     private final GroupScanner scanner;
 
@@ -76,11 +71,6 @@ public final class BoxFilter {
     /** Returns whether {@link #addNode} tests hyperboxes in this segment. If not, inner nodes serve as well as their leaves. */
     public boolean testsLeaves() {
         return testsLeaves;
-    }
-
-    /** Returns whether the segments so far needed many columns. */
-    public boolean hasUnselectiveAxes() {
-        return scanner.getMeanColumnCount(MIN_SAMPLE_TILE_COUNT) >= MIN_UNSELECTIVE_COLUMN_COUNT;
     }
 
     /** Selects the rows of {@code node} unless its hyperbox is found to exclude them, and returns their number. */

@@ -43,13 +43,14 @@ public final class CellFile implements Closeable {
         List<SubtreeSummary> subtrees = expected.decodeSubtrees();
         reader.extendSalt(CellFileWriter.computeContentKey(subtrees, isExact));
         List<CellGroup> groups = new ArrayList<>();
+        ByteSource columns = source.mapContents();
         int firstRow = 0;
         for (int rowCount : CellFileWriter.divideRows(subtrees, dimension)) {
             CellGrid grid = CellGrid.fromBytes(reader.readFrame(), dimension);
             BlockLayout firstColumn = reader.skipRecords(Long.SIZE, Math.ceilDiv(rowCount, Long.SIZE));
             reader.skipBytes(
                     (firstColumn.getEndPosition() - firstColumn.position()) * (isExact ? dimension - 1 : dimension));
-            groups.add(new CellGroup(source, firstRow, firstRow + rowCount, grid, firstColumn, isExact));
+            groups.add(new CellGroup(columns, firstRow, firstRow + rowCount, grid, firstColumn, isExact));
             firstRow += rowCount;
         }
         reader.checkEndOfFile();
@@ -58,6 +59,14 @@ public final class CellFile implements Closeable {
 
     /** Narrows the rows of {@code filter}, which must have some. */
     public void filterRows(BoxFilter filter) throws IOException {
+        try {
+            filterGroups(filter);
+        } catch (InternalError error) {
+            throw new IOException("a mapped page of the cell file is truncated or unreadable", error);
+        }
+    }
+
+    private void filterGroups(BoxFilter filter) throws IOException {
         int position = Arrays.binarySearch(firstRows, filter.getFirstRow());
         for (int index = position >= 0 ? position : -position - 2;
                 index < firstRows.length && firstRows[index] < filter.getEndRow();

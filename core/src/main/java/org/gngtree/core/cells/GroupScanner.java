@@ -2,6 +2,7 @@ package org.gngtree.core.cells;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.tree.Hyperbox;
@@ -13,17 +14,19 @@ import org.gngtree.core.tree.Hyperbox;
 final class GroupScanner {
     private static final int TILE_WORD_COUNT = BoxFilter.TILE_ROW_COUNT / Long.SIZE;
 
-    /** The cost of a system call, in tiles of a column. */
+    /** The cost of starting a read, in tiles of a column. */
     private static final int READ_COST = 6;
 
     /** The cost of reading a row, in tiles of a column, with an allowance for rows that are not cached. */
     private static final int ROW_COST = 16;
 
+    private static final int KEY_INDEX_MASK = Integer.highestOneBit(RowBlock.MAX_DIMENSION) * 2 - 1;
+
     private final Hyperbox box;
     private final RecordReader reader = new RecordReader();
 
-    /** For each unread axis, the bits of its estimated pass rate in the high half, and the axis in the low half. */
-    private final long[] axisKeys;
+    /** For each unread axis, the bits of its estimated pass rate, with its index in place of the lowest ones. */
+    private final int[] axisKeys;
 
     /** Masks of the group's rows: those that pass the current tests, and those that overlap the box. */
     private final long[] remainingRows = new long[CellFileWriter.MAX_GROUP_TILE_COUNT * TILE_WORD_COUNT];
@@ -37,12 +40,10 @@ final class GroupScanner {
     private int tiles;
 
     private int rowCount;
-    private long scannedTileCount;
-    private long readTileCount;
 
     GroupScanner(Hyperbox box) {
         this.box = box;
-        axisKeys = new long[box.lower().length];
+        axisKeys = new int[box.lower().length];
     }
 
     /** Moves the rows of {@code group} out of the mask of a segment, and returns whether there are any. */
@@ -63,7 +64,6 @@ final class GroupScanner {
 
     /** Filters the loaded rows, which lie in {@code enclosingBox}, by the first {@code axisCount} of {@code axes}. Returns whether any is left. */
     boolean filterRows(CellGroup group, Hyperbox enclosingBox, int[] axes, int axisCount) throws IOException {
-        scannedTileCount += Integer.bitCount(tiles);
         if (!group.isExact()) {
             readErrors(group);
         }
@@ -89,27 +89,21 @@ final class GroupScanner {
         }
     }
 
-    /** Returns the columns read per scanned tile so far, or 0 before {@code minTileCount} tiles. */
-    long getMeanColumnCount(int minTileCount) {
-        return scannedTileCount < minTileCount ? 0 : readTileCount / scannedTileCount;
-    }
-
     /** Returns false if it stopped before the last axis. */
     private boolean retainOverlappingRows(CellGroup group, int[] axes, int axisCount) throws IOException {
         CellGrid grid = group.grid();
         for (int index = 0; index < axisCount; index++) {
             int axis = axes[index];
             float passRate = grid.estimatePassRate(axis, box.lower()[axis], box.upper()[axis]);
-            axisKeys[index] = ((long) Float.floatToRawIntBits(passRate) << Integer.SIZE) | axis;
+            axisKeys[index] = (Float.floatToRawIntBits(passRate) & ~KEY_INDEX_MASK) | index;
         }
         for (int unreadCount = axisCount; unreadCount > 0; unreadCount--) {
-            long key = removeMinKey(unreadCount);
+            int key = removeMinKey(axisCount);
             // Reading all axes, and then all of them again, also saves the reads of the rows that prove to be inside.
-            if (!isWorthReading(
-                    Math.max(1 - Float.intBitsToFloat((int) (key >> Integer.SIZE)), 1f / (unreadCount + axisCount)))) {
+            if (!isWorthReading(Math.max(1 - Float.intBitsToFloat(key), 1f / (unreadCount + axisCount)))) {
                 return false;
             }
-            int axis = (int) key;
+            int axis = axes[key & KEY_INDEX_MASK];
             filterAxis(
                     group,
                     axis,
@@ -144,16 +138,12 @@ final class GroupScanner {
     }
 
     /** Few axes are read, so selection is faster than sorting. */
-    private long removeMinKey(int keyCount) {
-        int minIndex = 0;
-        long minKey = axisKeys[0];
-        for (int index = 1; index < keyCount; index++) {
-            if (axisKeys[index] < minKey) {
-                minKey = axisKeys[index];
-                minIndex = index;
-            }
+    private int removeMinKey(int keyCount) {
+        int minKey = Integer.MAX_VALUE;
+        for (int index = 0; index < keyCount; index++) {
+            minKey = Math.min(minKey, axisKeys[index]);
         }
-        axisKeys[minIndex] = axisKeys[keyCount - 1];
+        axisKeys[minKey & KEY_INDEX_MASK] = Integer.MAX_VALUE;
         return minKey;
     }
 
@@ -172,7 +162,6 @@ final class GroupScanner {
     }
 
     private void filterAxis(CellGroup group, int axis, CellTest test) throws IOException {
-        readTileCount += Integer.bitCount(tiles);
         loadTiles(group, group.getColumn(axis));
         int unread = tiles;
         tiles = 0;

@@ -14,4 +14,12 @@ public interface ByteSource extends Closeable {
      * @throws CorruptDataException if the file ends before the buffer is full
      */
     void readFully(long position, ByteBuffer destination) throws IOException;
+
+    /**
+     * Returns a view for many small reads of cached bytes, which is closed with this source. If the file is truncated or the disk
+     * fails, a read may deliver wrong bytes, and an {@link InternalError} soon after, so the caller must verify checksums and catch it.
+     */
+    default ByteSource mapContents() {
+        return this;
+    }
 }

@@ -1,6 +1,7 @@
 package org.gngtree.core.io;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.locks.ReentrantLock;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ByteSource} over a local file, read with pread.
@@ -21,6 +23,7 @@ public final class FileByteSource implements ByteSource {
     private final ReentrantLock reopenLock = new ReentrantLock();
     private volatile FileChannel channel;
     private boolean closed; // Guarded by reopenLock.
+    private @Nullable Arena mappingArena; // Guarded by reopenLock.
 
     private FileByteSource(Path path, FileChannel channel) {
         this.path = path;
@@ -48,9 +51,27 @@ public final class FileByteSource implements ByteSource {
     }
 
     @Override
+    public ByteSource mapContents() {
+        reopenLock.lock();
+        try {
+            long size = getSize();
+            mappingArena = mappingArena == null ? Arena.ofShared() : mappingArena;
+            return new MappedByteSource(this, channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mappingArena));
+        } catch (IOException | UnsupportedOperationException exception) {
+            // A mapping only saves time.
+            return this;
+        } finally {
+            reopenLock.unlock();
+        }
+    }
+
+    @Override
     public void close() throws IOException {
         reopenLock.lock();
         try {
+            if (!closed && mappingArena != null) {
+                mappingArena.close();
+            }
             closed = true;
             channel.close();
         } finally {

@@ -57,10 +57,6 @@ final class QueryScanState {
         return cells.filterRows(task.shards().get(shard), filter);
     }
 
-    boolean hasUnrotatedCodes(int shard) {
-        return task.shards().get(shard).getBasis().isPermutation();
-    }
-
     CodeProbe getProbe(int shard) {
         CodeProbe probe = probes[shard];
         if (probe == null) {

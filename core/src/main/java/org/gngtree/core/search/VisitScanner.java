@@ -94,7 +94,7 @@ final class VisitScanner {
     /** Scans the coded leaves of a segment for a box without their codes. Returns false, and has no effect, if the codes are needed. */
     boolean scanCells(SegmentSpan span, IndexSegment segment) {
         BoxFilter filter = search.getBoxFilter();
-        if (filter == null || (filter.hasUnselectiveAxes() && search.hasUnrotatedCodes(visit.shard()))) {
+        if (filter == null) {
             return false;
         }
         filter.startSegment(subtree.getRoot().box(), span);

@@ -24,6 +24,10 @@ import org.gngtree.core.tree.Subtree;
 final class TestSearch implements RowStore {
     final List<ShardIndex> shards = new ArrayList<>();
     final List<Integer> roundRowCounts = new ArrayList<>();
+
+    /** The exact and the decoded cell file of each shard. */
+    final List<byte[]> cellFileBytes = new ArrayList<>();
+
     private final RowBlock rows;
     private final Map<ShardIndex, CellFile> exactCells = new HashMap<>();
     private final Map<ShardIndex, CellFile> decodedCells = new HashMap<>();
@@ -58,8 +62,9 @@ final class TestSearch implements RowStore {
         return ShardIndex.open(new ArrayByteSource(file), TestIndex.INSTANCE_ID);
     }
 
-    private static CellFile openCells(ByteArrayOutputStream file, ShardIndex shard) throws IOException {
-        return CellFile.open(new ArrayByteSource(file.toByteArray()), TestIndex.INSTANCE_ID, shard.getSummary());
+    private CellFile openCells(ByteArrayOutputStream file, ShardIndex shard) throws IOException {
+        cellFileBytes.add(file.toByteArray());
+        return CellFile.open(new ArrayByteSource(cellFileBytes.getLast()), TestIndex.INSTANCE_ID, shard.getSummary());
     }
 
     /** Returns a task on all shards, without a router or a bound. */
