@@ -100,13 +100,16 @@ public final class ShardBenchmark implements Callable<Integer> {
         }
         BenchmarkIndex index = new BenchmarkIndex(directory, workerCount, cells);
         List<float[]> probes = createProbes(generator);
+        double[] deviations = IntStream.range(0, input.getDimension())
+                .mapToDouble(axis -> computeDeviation(probes, axis))
+                .toArray();
         List<WorkloadReport> reports = new ArrayList<>();
         List<FullScan> scans = new ArrayList<>();
         List<Hits> checkedAnswers = new ArrayList<>();
         for (String name : workloadNames) {
             List<Query> queries = new ArrayList<>();
             for (float[] probe : probes) {
-                queries.add(Workload.parse(name).createQuery(probe, index));
+                queries.add(Workload.parse(name).createQuery(probe, deviations, index));
             }
             Measurement single = measureQueries(name, index, queries, 1);
             Measurement batched = measureQueries(name, index, queries, batchSize);
@@ -155,6 +158,14 @@ public final class ShardBenchmark implements Callable<Integer> {
             generator.generateProbe(probe, probe % 10 == 9 ? 2 : 1, probes.getLast());
         }
         return probes;
+    }
+
+    private static double computeDeviation(List<float[]> probes, int axis) {
+        double mean = probes.stream().mapToDouble(probe -> probe[axis]).sum() / probes.size();
+        return Math.sqrt(probes.stream()
+                        .mapToDouble(probe -> Math.pow(probe[axis] - mean, 2))
+                        .sum()
+                / probes.size());
     }
 
     /** Prints the mean time per query and the percentiles of a batch in the last phase, and the work per query. */

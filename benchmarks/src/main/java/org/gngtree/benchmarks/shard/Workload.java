@@ -5,16 +5,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
 import org.gngtree.core.search.Query;
 
-/** A kind of query. Range queries are sized for each probe by searching the index. */
+/** A kind of query. Most range queries are sized for each probe by searching the index. */
 enum Workload {
     KNN_10,
     KNN_100,
     KNN_1000,
     RADIUS,
     BOX,
-    PARTIAL_BOX;
+    PARTIAL_BOX,
+    SIX_AXIS_BOX,
+    NARROW_BOX;
 
     private static final int RADIUS_HIT_COUNT = 100;
     private static final int MIN_BOX_HIT_COUNT = 100;
@@ -27,7 +30,8 @@ enum Workload {
         return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
     }
 
-    Query createQuery(float[] probe, BenchmarkIndex index) throws IOException {
+    /** @param deviations the standard deviation of the probes on each axis */
+    Query createQuery(float[] probe, double[] deviations, BenchmarkIndex index) throws IOException {
         return switch (this) {
             case KNN_10 -> new Query.Knn(probe, 10);
             case KNN_100 -> new Query.Knn(probe, 100);
@@ -35,6 +39,8 @@ enum Workload {
             case RADIUS -> Query.Radius.fromRadius(probe, findRadius(probe, index), -1, Query.MAX_HIT_COUNT);
             case BOX -> findCube(probe, index);
             case PARTIAL_BOX -> findPartialBox(probe, index);
+            case SIX_AXIS_BOX -> createPartialBox(probe, 6, axis -> 0.15 * deviations[axis]);
+            case NARROW_BOX -> createPartialBox(probe, 2, axis -> 0.01 * deviations[axis]);
         };
     }
 
@@ -64,21 +70,30 @@ enum Workload {
 
     /** Bounds 2 to 16 axes, and shrinks the box until it has few enough hits. */
     private static Query findPartialBox(float[] probe, BenchmarkIndex index) throws IOException {
-        SplittableRandom random = new SplittableRandom(Arrays.hashCode(probe));
-        int[] axes = random.ints(0, probe.length)
-                .distinct()
-                .limit(Math.min(probe.length, random.nextInt(MIN_PARTIAL_AXIS_COUNT, MAX_PARTIAL_AXIS_COUNT + 1)))
-                .toArray();
+        int axisCount = new SplittableRandom(Arrays.hashCode(probe))
+                .split()
+                .nextInt(MIN_PARTIAL_AXIS_COUNT, MAX_PARTIAL_AXIS_COUNT + 1);
         for (float halfWidth = (float) findRadius(probe, index); ; halfWidth *= 0.8f) {
-            Query.Box box = createCube(new float[probe.length], Float.MAX_VALUE);
-            for (int axis : axes) {
-                box.lower()[axis] = probe[axis] - halfWidth;
-                box.upper()[axis] = probe[axis] + halfWidth;
-            }
+            double trialHalfWidth = halfWidth;
+            Query box = createPartialBox(probe, axisCount, _ -> trialHalfWidth);
             if (halfWidth < Float.MIN_NORMAL || countHits(box, index) <= MAX_BOX_HIT_COUNT) {
                 return box;
             }
         }
+    }
+
+    /** Bounds random axes, which depend only on {@code probe}. */
+    private static Query createPartialBox(float[] probe, int axisCount, IntToDoubleFunction halfWidthOfAxis) {
+        Query.Box box = createCube(new float[probe.length], Float.MAX_VALUE);
+        new SplittableRandom(Arrays.hashCode(probe))
+                .ints(0, probe.length)
+                .distinct()
+                .limit(Math.min(probe.length, axisCount))
+                .forEach(axis -> {
+                    box.lower()[axis] = (float) (probe[axis] - halfWidthOfAxis.applyAsDouble(axis));
+                    box.upper()[axis] = (float) (probe[axis] + halfWidthOfAxis.applyAsDouble(axis));
+                });
+        return box;
     }
 
     private static int countHits(Query box, BenchmarkIndex index) throws IOException {
