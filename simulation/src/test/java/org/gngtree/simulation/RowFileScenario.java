@@ -37,13 +37,19 @@ final class RowFileScenario {
     static final int ROW_COUNT = 3000;
     static final Duration REFILL_TIMEOUT = Duration.ofSeconds(45);
 
-    final ScriptedCluster scripted = new ScriptedCluster(this::startNode, createShape());
+    final ScriptedCluster scripted;
 
-    private final SimulatedCluster cluster = scripted.cluster;
+    private final SimulatedCluster cluster;
     private final List<ClusterNode> startedNodes = new ArrayList<>();
     private final Map<String, Integer> callCounts = new TreeMap<>();
 
     RowFileScenario() {
+        this(2);
+    }
+
+    RowFileScenario(int dimension) {
+        scripted = new ScriptedCluster(this::startNode, createShape(), dimension);
+        cluster = scripted.cluster;
         cluster.addListener(new ClusterListener() {
             @Override
             public void observeMessage(

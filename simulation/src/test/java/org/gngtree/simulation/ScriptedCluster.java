@@ -46,12 +46,16 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape) {
+        this(nodeFactory, shape, 2);
+    }
+
+    ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape, int dimension) {
         cluster = new SimulatedCluster(loop, shape, nodeFactory);
         FileMonitor fileMonitor = new FileMonitor(cluster);
         cluster.addListener(fileMonitor);
         client = new Client(cluster);
         convergence = new Convergence(cluster, fileMonitor);
-        dataset = new DatasetHistory(loop.getTrace(), "dataset", 2);
+        dataset = new DatasetHistory(loop.getTrace(), "dataset", dimension);
         buildHistory = new BuildHistory(loop.getTrace());
         builds = new BuildClient(cluster, buildHistory);
         importer = new Importer(cluster, dataset);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.SplittableRandom;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
@@ -73,8 +74,32 @@ class LocalIndexTest {
         }
     }
 
+    @Test
+    void answersWithAbsentDamagedAndForeignCellFiles() throws IOException {
+        RowBlock rows = writeIndex(TestIndex.generateRows(InputKind.CLUSTERS, 3000, 6));
+        Files.move(
+                LocalIndex.getCellFilePath(directory, 0),
+                LocalIndex.getCellFilePath(directory, 1),
+                StandardCopyOption.REPLACE_EXISTING);
+        Files.write(LocalIndex.getCellFilePath(directory, 2), new byte[0]);
+        QueryGenerator generator = new QueryGenerator(new SplittableRandom(2), InputKind.CLUSTERS, rows);
+        try (LocalIndex index = LocalIndex.open(directory)) {
+            for (int shard = 3; shard < index.getManifest().getPlan().getShardCount(); shard++) {
+                Path path = LocalIndex.getCellFilePath(directory, shard);
+                Files.write(path, new byte[(int) Files.size(path)]);
+            }
+            for (int trial = 0; trial < 100; trial++) {
+                Query box = generator.generateBox(-1, Query.MAX_HIT_COUNT);
+                assertThat(index.search(box, 2)).isEqualTo(IndependentScan.scanRows(rows, box));
+            }
+        }
+    }
+
     private RowBlock writeIndex(int rowCount) throws IOException {
-        RowBlock rows = TestIndex.generateRows(InputKind.LATTICE, rowCount, 6);
+        return writeIndex(TestIndex.generateRows(InputKind.LATTICE, rowCount, 6));
+    }
+
+    private RowBlock writeIndex(RowBlock rows) throws IOException {
         TestIndex index = TestIndex.build(rows, 32, 300);
         Files.write(LocalIndex.getManifestPath(directory), index.manifest().toBytes());
         for (int shard = 0; shard < index.subtrees().size(); shard++) {

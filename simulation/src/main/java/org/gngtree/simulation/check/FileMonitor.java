@@ -16,8 +16,11 @@ import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.jspecify.annotations.Nullable;
 
-/** Watches all disks, and checks that a file name always stands for the same bytes. */
+/** Watches all disks, and checks that a file name always stands for the same bytes, apart from the two forms of a cell file. */
 public final class FileMonitor implements ClusterListener {
+    /** The header without its instance id, the prefix of the first frame, and the dimension. */
+    private static final int CELL_FORM_OFFSET = 19 + 8 + 4;
+
     private final SimulatedCluster cluster;
     private final Map<String, byte[]> originalContents = new HashMap<>();
 
@@ -32,7 +35,7 @@ public final class FileMonitor implements ClusterListener {
             return;
         }
         if (operation == SimulatedDisk.Operation.RENAME) {
-            originalContents.computeIfAbsent(fileName, _ -> file.getContents());
+            originalContents.computeIfAbsent(getContentKey(fileName, file), _ -> file.getContents());
             cluster.getTrace()
                     .require(
                             isOriginal(fileName, file),
@@ -101,6 +104,14 @@ public final class FileMonitor implements ClusterListener {
     }
 
     private boolean isOriginal(String fileName, SimulatedFile file) {
-        return Arrays.equals(originalContents.get(fileName), file.getContents());
+        return Arrays.equals(originalContents.get(getContentKey(fileName, file)), file.getContents());
+    }
+
+    /** Adds to the name of a cell file the byte that tells exact cells from decoded ones. */
+    private static String getContentKey(String name, SimulatedFile file) {
+        int formPosition = CELL_FORM_OFFSET + name.length();
+        return BlobKind.CELLS.matchesName(name) && formPosition < file.getSize()
+                ? name + "/" + file.getContents()[formPosition]
+                : name;
     }
 }

@@ -69,6 +69,17 @@ public final class Importer {
         importRows(drawRows(rowCount, () -> FINE_GRID_STEP), /* labelled= */ false);
     }
 
+    /** Imports rows near the diagonal, whose codes are in a rotated basis. */
+    public void uploadCorrelatedRows(int rowCount) {
+        int dimension = dataset.getDimension();
+        float[] rows = new float[rowCount * dimension];
+        for (int index = 0; index < rows.length; index++) {
+            rows[index] =
+                    index % dimension == 0 ? random.nextFloat() : rows[index - 1] + random.nextFloat(-0.05f, 0.05f);
+        }
+        importRows(rows, /* labelled= */ false);
+    }
+
     private void importRows(float[] rows, boolean labelled) {
         int rowCount = rows.length / dataset.getDimension();
         List<String> labels = labelled ? drawLabels(rowCount) : null;
