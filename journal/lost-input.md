@@ -53,7 +53,9 @@ Simulated: seeds 1 to 1,998 pass, in which the new fault `CHUNK_LOSS` destroys 8
 - A build failed on the result of an attempt that was a few seconds old, although a disk had been restored in between. It now
   needs an attempt that started after the build did.
 - Reading every row after the first build exposed an older fault in two seeds. With the total budget exhausted, the pool
-  `query_messages` refused the measurements of the very search that it held. It now admits 1 MiB unconditionally.
+  `query_messages` refused the measurements of the very search that it held. Admitting 1 MiB unconditionally was too little,
+  because one request has that size. With four clients on the survivor of three workers (3M rows of `manifold`, heaps of 256 and
+  512 MiB, one run each), 16 of 1,136 queries were refused; with 4 MiB, none of 2,066 (measured).
 - `MigrationTest` and `VerifyTest` drew a random plan but needed row files. They now ask for them.
 
 ## What remains

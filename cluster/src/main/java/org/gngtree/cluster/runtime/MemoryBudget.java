@@ -289,7 +289,7 @@ public final class MemoryBudget {
             limitBytes = pool.computeLimitBytes(heapBytes);
             admissionBytes = pool.computeAdmissionBytes(heapBytes);
             guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
-            unconditionalBytes = pool.getUnconditionalBytes();
+            unconditionalBytes = pool.computeUnconditionalBytes(heapBytes);
             isCache = pool.isCache();
             isBorrower = pool == MemoryPool.SHARD_CACHE;
             maxChargedBytes = isBorrower ? (long) (heapBytes * MemoryPool.OWN_SHARD_CACHE_FRACTION) : Long.MAX_VALUE;

@@ -87,10 +87,15 @@ public enum MemoryPool {
 
     /**
      * Returns the use that is admitted even if the total is exhausted. One query can make its receiving node the relay of
-     * every group, and those merges must not refuse each other. Neither must a search and the measurements that it causes.
+     * every group, and those merges must not refuse each other. Neither must the measurements of a few admitted searches,
+     * which take up to 1 MiB each.
      */
-    long getUnconditionalBytes() {
-        return this == MERGES || this == QUERY_MESSAGES ? MIN_LIMIT_BYTES : 0;
+    long computeUnconditionalBytes(long heapBytes) {
+        return switch (this) {
+            case MERGES -> MIN_LIMIT_BYTES;
+            case QUERY_MESSAGES -> Math.min(guaranteedBytes, computeLimitBytes(heapBytes));
+            default -> 0;
+        };
     }
 
     long computeLimitBytes(long heapBytes) {

@@ -128,6 +128,18 @@ class MemoryBudgetTest {
         }
     }
 
+    /** One large range query can exhaust a small heap, and each of its requests for remote rows takes about 1 MiB. */
+    @Test
+    void exhaustedTotalStillAdmitsFourMeasurementRequests() {
+        MemoryBudget smallBudget = new MemoryBudget(scheduler, 256 * MEBIBYTE);
+        smallBudget.openReservation(MemoryPool.LARGE_REQUESTS).forceResize(256 * MEBIBYTE);
+
+        for (int requestCount = 1; requestCount <= 5; requestCount++) {
+            assertThat(smallBudget.openReservation(MemoryPool.QUERY_MESSAGES).tryResize(MEBIBYTE))
+                    .isEqualTo(requestCount <= 4);
+        }
+    }
+
     @Test
     void fullShardCacheReturnsMemoryToTheBuildCache() {
         fillShardCache();
