@@ -51,6 +51,7 @@ public final class FileByteSource implements ByteSource {
     }
 
     @Override
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this source.
     public ByteSource mapContents() {
         reopenLock.lock();
         try {
