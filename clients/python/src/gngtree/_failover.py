@@ -13,6 +13,9 @@ from ._request import Request
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_DOUBLINGS = 5
 
+# Frequent retries of a backlog of requests would keep a cluster overloaded.
+_MAX_OVERLOAD_BACKOFF_DOUBLINGS = 8
+
 # The failover timeout doubles each round, up to this often, so that a request completes when all nodes are slow.
 _MAX_TIMEOUT_DOUBLINGS = 3
 
@@ -70,9 +73,11 @@ class FailoverCaller:
                             raise NoReplyError("unavailable", summary) from cause
                         raise reported_error from cause
                     # Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
-                    if step == endpoint_count - 1 or error.code == "overloaded":
-                        backoff_seconds = _INITIAL_BACKOFF_SECONDS * 2 ** min(backoff_count, _MAX_BACKOFF_DOUBLINGS)
-                        time.sleep(backoff_seconds * random.uniform(0.5, 1))
+                    is_overloaded = error.code == "overloaded"
+                    if step == endpoint_count - 1 or is_overloaded:
+                        max_doublings = _MAX_OVERLOAD_BACKOFF_DOUBLINGS if is_overloaded else _MAX_BACKOFF_DOUBLINGS
+                        backoff_seconds = _INITIAL_BACKOFF_SECONDS * 2 ** min(backoff_count, max_doublings)
+                        time.sleep(min(backoff_seconds * random.uniform(0.5, 1), max(0, deadline - time.monotonic())))
                         backoff_count += 1
                 else:
                     self._cluster_reached = True

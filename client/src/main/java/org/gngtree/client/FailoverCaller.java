@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -24,6 +25,9 @@ final class FailoverCaller {
 
     /** Limits the backoff to 1.6 s. */
     private static final int MAX_BACKOFF_DOUBLINGS = 5;
+
+    /** The same after {@code overloaded}: 12.8 s. Frequent retries of a backlog of calls would keep a cluster overloaded. */
+    private static final int MAX_OVERLOAD_BACKOFF_DOUBLINGS = 8;
 
     /** The failover timeout doubles each round, up to this often, so that a call completes when all nodes are slow. */
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
@@ -113,8 +117,13 @@ final class FailoverCaller {
             }
             // Immediate retries would multiply the load on an overloaded cluster by the number of endpoints.
             if (roundComplete || overloaded) {
-                long backoffMillis = INITIAL_BACKOFF_MILLIS << Math.min(backoffCount++, MAX_BACKOFF_DOUBLINGS);
-                Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+                long backoffMillis = INITIAL_BACKOFF_MILLIS
+                        << Math.min(
+                                backoffCount++, overloaded ? MAX_OVERLOAD_BACKOFF_DOUBLINGS : MAX_BACKOFF_DOUBLINGS);
+                long remainingMillis =
+                        Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())) + 1;
+                Thread.sleep(Math.min(
+                        remainingMillis, ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
             }
         }
     }

@@ -61,7 +61,7 @@ public final class SearchScheduler {
     public final class Job {
         private final Duration maxBacklog;
         private final AtomicLong cpuNanos = new AtomicLong();
-        private final AtomicInteger runCount = new AtomicInteger();
+        private final AtomicInteger waitingRunCount = new AtomicInteger();
         private volatile boolean isAdmittedAsExpensive;
         private volatile long progressEndNanoTime;
 
@@ -74,10 +74,10 @@ public final class SearchScheduler {
         /** Calls {@code step}, which should be much shorter than a slice, until it returns false. Dependent actions must not block. */
         public CompletableFuture<Boolean> startSteps(BooleanSupplier step) {
             Run run = new Run(this, step);
-            runCount.incrementAndGet();
+
             expectProgressWithin(STEP_TIMEOUT);
             selectQueue().addRun(run);
-            return run.completion.whenComplete((_, _) -> runCount.decrementAndGet());
+            return run.completion;
         }
 
         /** Lets the job count as progressing for {@code timeout}, while it waits for something other than a thread. */
@@ -85,21 +85,15 @@ public final class SearchScheduler {
             progressEndNanoTime = scheduler.getNanoTime() + timeout.toNanos();
         }
 
-        /** Returns whether the job is slow only because of its cost, or that of other expensive jobs. */
+        /** Returns whether the job is slow only because of its cost, or waits in a queue that advances. */
         public boolean isProgressing() {
             long nanoTime = scheduler.getNanoTime();
             return nanoTime - progressEndNanoTime < 0
-                    || (isExpensive()
-                            && runCount.get() > 0
-                            && nanoTime - expensiveQueue.stepNanoTime < STEP_TIMEOUT.toNanos());
-        }
-
-        private boolean isExpensive() {
-            return cpuNanos.get() >= SLICE.toNanos();
+                    || (waitingRunCount.get() > 0 && nanoTime - selectQueue().stepNanoTime < STEP_TIMEOUT.toNanos());
         }
 
         private RunQueue selectQueue() {
-            return isExpensive() ? expensiveQueue : cheapQueue;
+            return cpuNanos.get() >= SLICE.toNanos() ? expensiveQueue : cheapQueue;
         }
 
         private void checkReadmission() {
@@ -184,6 +178,7 @@ public final class SearchScheduler {
                 run.queuedNanoTime = scheduler.getNanoTime();
                 waitingThreadNanos += run.threadNanos;
                 waitingRuns.add(run);
+                run.job.waitingRunCount.incrementAndGet();
             }
             startNextSlice();
         }
@@ -210,6 +205,8 @@ public final class SearchScheduler {
             Run run = runningCount < threadCount ? waitingRuns.poll() : null;
             if (run != null) {
                 runningCount++;
+                run.job.expectProgressWithin(STEP_TIMEOUT);
+                run.job.waitingRunCount.decrementAndGet();
                 waitingThreadNanos -= run.threadNanos;
             }
             return run;

@@ -18,17 +18,17 @@ public final class ThreadPriority {
     private static final int PRIO_PROCESS = 0;
     private static final int CALLER = 0;
 
-    /** A ninth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
-    static final int BACKGROUND_NICE_VALUE = 10;
+    /** A fifth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
+    static final int BACKGROUND_NICE_VALUE = 7;
 
-    /** Two thirds of the weight of a build thread, because more search threads run at the same time. */
-    static final int EXCESS_QUERY_NICE_VALUE = 12;
+    /** Two fifths of the weight of a build thread, because more search threads run at the same time. */
+    static final int EXCESS_QUERY_NICE_VALUE = 11;
 
     /**
      * Nice values by prefix of the thread name. They let queries preempt these threads, which still outweigh a build
      * thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
      */
-    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 8, "bulk-io-", 5);
+    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 5, "bulk-io-", 5);
 
     private ThreadPriority() {}
 

@@ -3,6 +3,7 @@ package org.gngtree.cluster.query.receiver;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.IntSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -16,8 +17,13 @@ import org.gngtree.cluster.runtime.Scheduler;
  * journal/query-speed.md.
  */
 final class QueryAdmission {
-    /** The limit is never lower, because a node that receives few requests also completes few. */
+    /** The lowest limit in a small cluster, because a node that receives few requests also completes few. */
     static final int MIN_REQUEST_LIMIT = 16;
+
+    /** In a large cluster the nodes divide this many requests instead, because each one reaches most workers. */
+    private static final int MIN_CLUSTER_REQUEST_LIMIT = 160;
+
+    private static final int MIN_DIVIDED_REQUEST_LIMIT = 4;
 
     private static final Duration TARGET_LATENCY = Duration.ofSeconds(1);
 
@@ -25,6 +31,7 @@ final class QueryAdmission {
     private static final Duration MAX_BACKLOG_DURATION = Duration.ofSeconds(2);
 
     private final Scheduler scheduler;
+    private final IntSupplier nodeCounter;
 
     /** When the searches of the last {@link #TARGET_LATENCY} succeeded, in ascending order. */
     private final Deque<Long> completionNanoTimes = new ArrayDeque<>();
@@ -34,7 +41,13 @@ final class QueryAdmission {
     /** When a request last found at most half of the limit in use. Refusals alone do not reach that level. */
     private long backlogStartNanoTime;
 
-    QueryAdmission(Scheduler scheduler) {
+    /** The refusals since the last pause of {@link #MAX_BACKLOG_DURATION} between two. */
+    private long refusalCount;
+
+    private long refusalNanoTime;
+
+    QueryAdmission(Scheduler scheduler, IntSupplier nodeCounter) {
+        this.nodeCounter = nodeCounter;
         this.scheduler = scheduler;
     }
 
@@ -55,10 +68,18 @@ final class QueryAdmission {
         while (!completionNanoTimes.isEmpty() && nanoTime - completionNanoTimes.getFirst() > TARGET_LATENCY.toNanos()) {
             completionNanoTimes.removeFirst();
         }
-        int limit = Math.max(MIN_REQUEST_LIMIT, completionNanoTimes.size());
-        if (runningCount <= limit / 2) {
+        int minLimit = Math.clamp(
+                MIN_CLUSTER_REQUEST_LIMIT / nodeCounter.getAsInt(), MIN_DIVIDED_REQUEST_LIMIT, MIN_REQUEST_LIMIT);
+        int limit = Math.max(minLimit, completionNanoTimes.size());
+        if (nanoTime - refusalNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
+            refusalCount = 0;
+        }
+        // While many clients retry, a new burst would admit all of them at once.
+        if (runningCount <= limit / 2 && refusalCount < minLimit) {
             backlogStartNanoTime = nanoTime;
         } else if (runningCount >= limit && nanoTime - backlogStartNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
+            refusalCount++;
+            refusalNanoTime = nanoTime;
             throw new ApiException(
                     ErrorCode.OVERLOADED,
                     "queries arrive faster than the cluster answers them: this node runs " + runningCount

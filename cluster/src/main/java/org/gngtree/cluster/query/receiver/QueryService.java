@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import org.gngtree.api.Answer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -65,8 +66,9 @@ public final class QueryService {
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
-        this.admission = new QueryAdmission(node.scheduler());
-        this.batchAdmission = new QueryAdmission(node.scheduler());
+        IntSupplier nodeCounter = () -> node.getCatalog().members().size();
+        this.admission = new QueryAdmission(node.scheduler(), nodeCounter);
+        this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter);
     }
 
     /** Answers from the index. */

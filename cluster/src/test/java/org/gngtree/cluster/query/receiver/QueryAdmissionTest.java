@@ -15,7 +15,31 @@ class QueryAdmissionTest {
     private static final Duration LONG_BACKLOG = Duration.ofSeconds(3);
 
     private final ManualScheduler scheduler = new ManualScheduler();
-    private final QueryAdmission admission = new QueryAdmission(scheduler);
+    private int nodeCount = 5;
+    private final QueryAdmission admission = new QueryAdmission(scheduler, () -> nodeCount);
+
+    @Test
+    void retriesOfRefusedRequestsAreNotAdmittedAsABurst() {
+        holdRequests(MIN_REQUEST_LIMIT, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            for (int retry = 0; retry < 100; retry++) {
+                assertThat(isAdmitted()).isFalse();
+            }
+        });
+        holdRequests(MIN_REQUEST_LIMIT, () -> assertThat(isAdmitted()).isFalse());
+        scheduler.advanceTime(LONG_BACKLOG);
+        holdRequests(200, () -> assertThat(isAdmitted()).isTrue());
+    }
+
+    @Test
+    void nodesOfALargeClusterDivideTheLimit() {
+        nodeCount = 32;
+        holdRequests(4, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+            assertThat(isAdmitted()).isTrue();
+            holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
+        });
+    }
 
     @Test
     void admitsABurstAfterAnIdlePeriod() {
