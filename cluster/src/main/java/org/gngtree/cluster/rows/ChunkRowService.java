@@ -82,7 +82,9 @@ public final class ChunkRowService {
     private void registerMeasurement(RpcMethod<MeasureRequest, ByteBuffer> method, int maxPartCount) {
         node.rpc().registerAsyncHandler(method, request -> {
             SearchScheduler.Job job = node.searchScheduler()
-                    .admitJob(ReplyAdmission.getMaxWait(method.purpose()), method.purpose() != RpcMethod.Purpose.QUERY);
+                    .admitJob(
+                            ReplyAdmission.getMaxBacklog(method.purpose()),
+                            method.purpose() != RpcMethod.Purpose.QUERY);
             return admission.holdMessage(
                     request.estimateBytes(), () -> new Measurement(request).startParts(job, maxPartCount));
         });

@@ -24,7 +24,15 @@ public final class ReplyAdmission {
         this.rpc = rpc;
     }
 
-    /** Returns how long a call with {@code purpose} may wait for memory or for a thread. */
+    /**
+     * Returns the backlog of searches that refuses a call with {@code purpose}. It exceeds the wait of the requests that the receiving nodes admit
+     * in an overload, because a refused search costs far more on the next replica.
+     */
+    public static Duration getMaxBacklog(RpcMethod.Purpose purpose) {
+        return Duration.ofSeconds(purpose == RpcMethod.Purpose.QUERY ? 4 : 10);
+    }
+
+    /** Returns how long a call with {@code purpose} may wait for memory. */
     public static Duration getMaxWait(RpcMethod.Purpose purpose) {
         return Duration.ofSeconds(purpose == RpcMethod.Purpose.QUERY ? 2 : 10);
     }

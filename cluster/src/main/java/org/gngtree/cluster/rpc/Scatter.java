@@ -1,5 +1,6 @@
 package org.gngtree.cluster.rpc;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the reply type
  */
 public final class Scatter<I, R> {
+    /** A confirmation of progress holds for this multiple of the call's age, up to the next limit, so that checks add few messages to an overload. */
+    private static final int CONFIRMATION_FACTOR = 4;
+
+    public static final Duration MAX_CONFIRMATION = Duration.ofSeconds(2);
+
     private final Scheduler scheduler;
     private final HedgePolicy hedgePolicy;
     private final Function<I, List<String>> replicaFunction;
@@ -163,12 +169,13 @@ public final class Scatter<I, R> {
         /** Completes with the call, but does not retain its reply. */
         private CompletableFuture<?> callEnd = new CompletableFuture<>();
 
-        /** When the call started, or its node last confirmed progress. */
+        /** When the call started, or the last confirmation of its progress ends. */
         private long progressNanoTime;
 
         /** When the unconfirmed progress check counts as failed, if there is one. */
         private OptionalLong checkEndNanoTime = OptionalLong.empty();
 
+        private long startNanoTime;
         private boolean holdsSlot;
         private final List<R> substituteReplies = new ArrayList<>();
         private int pendingSubstituteCount;
@@ -267,15 +274,15 @@ public final class Scatter<I, R> {
         }
 
         private void startGroup(Group group) {
-            long startNanoTime = scheduler.getNanoTime();
-            group.progressNanoTime = startNanoTime;
+            group.startNanoTime = scheduler.getNanoTime();
+            group.progressNanoTime = group.startNanoTime;
             groups.add(group);
             CompletableFuture<R> call = callStarter.startCall(group.node, group.items);
             group.callEnd = call.handle((_, _) -> true);
             mailbox.watchCall(
                     call,
                     reply -> {
-                        finishedNanos.add(scheduler.getNanoTime() - startNanoTime);
+                        finishedNanos.add(scheduler.getNanoTime() - group.startNanoTime);
                         coverGroup(group, List.of(reply));
                     },
                     error -> handleFailure(group, error));
@@ -400,7 +407,8 @@ public final class Scatter<I, R> {
         private void recordProgress(Group group, boolean isProgressing) {
             long nanoTime = scheduler.getNanoTime();
             if (isProgressing) {
-                group.progressNanoTime = nanoTime;
+                group.progressNanoTime = nanoTime
+                        + Math.min(CONFIRMATION_FACTOR * (nanoTime - group.startNanoTime), MAX_CONFIRMATION.toNanos());
             }
             group.checkEndNanoTime = isProgressing ? OptionalLong.empty() : OptionalLong.of(nanoTime);
         }

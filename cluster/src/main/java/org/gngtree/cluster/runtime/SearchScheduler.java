@@ -125,15 +125,17 @@ public final class SearchScheduler {
             long startCpuNanos = scheduler.getThreadCpuNanos();
             boolean hasMoreSteps;
             long elapsedNanos;
+            long minSliceNanos = SLICE.toNanos();
             do {
                 hasMoreSteps = step.getAsBoolean();
                 job.expectProgressWithin(STEP_TIMEOUT);
                 elapsedNanos = scheduler.getNanoTime() - startNanoTime;
                 queue.stepNanoTime = startNanoTime + elapsedNanos;
-                // Reading the processor time takes a system call, so the elapsed time is tested first.
-            } while (hasMoreSteps
-                    && (elapsedNanos < SLICE.toNanos()
-                            || scheduler.getThreadCpuNanos() - startCpuNanos < SLICE.toNanos()));
+                // Reading the processor time takes a system call, so it waits until the slice can have ended.
+                if (hasMoreSteps && elapsedNanos >= minSliceNanos) {
+                    minSliceNanos = elapsedNanos + SLICE.toNanos() - (scheduler.getThreadCpuNanos() - startCpuNanos);
+                }
+            } while (hasMoreSteps && elapsedNanos < minSliceNanos);
             threadNanos += elapsedNanos;
             job.cpuNanos.addAndGet(scheduler.getThreadCpuNanos() - startCpuNanos);
             if (hasMoreSteps) {

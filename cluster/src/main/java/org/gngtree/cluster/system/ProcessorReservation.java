@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /** A token bucket of processor time: the share of all cores that a work class may use ahead of builds. Thread-safe. */
 final class ProcessorReservation {
     /** Unused time accumulates for this long, which covers a burst of requests. */
-    private static final Duration SAVING_PERIOD = Duration.ofSeconds(15);
+    private static final Duration SAVING_PERIOD = Duration.ofSeconds(10);
 
     /** The debt is limited, so that the time used while no other class needed it does not count later. */
     private static final Duration DEBT_PERIOD = Duration.ofMillis(200);

@@ -32,9 +32,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private static final int EXTRA_QUERY_THREAD_COUNT = 7;
 
     /** The messages of cheap queries take about as much again, on other threads. */
-    private static final double QUERY_SHARE = 0.15;
+    private static final double QUERY_SHARE = 0.6;
 
-    private static final double EXPENSIVE_QUERY_SHARE = 0.05;
+    private static final double EXPENSIVE_QUERY_SHARE = 0.15;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 

@@ -55,7 +55,7 @@ final class ShardQueryDispatcher {
     private int callCount;
     private long maxWorkerNanos;
 
-    /** When a worker last confirmed progress. */
+    /** When the last confirmation of progress by a worker ends at the latest. */
     private volatile long progressNanoTime;
 
     /** The longest time between two progress checks of the current step. */
@@ -188,7 +188,7 @@ final class ShardQueryDispatcher {
                         if (!isProgressing) {
                             return callEnd.thenApply(_ -> false);
                         }
-                        progressNanoTime = node.scheduler().getNanoTime();
+                        progressNanoTime = node.scheduler().getNanoTime() + Scatter.MAX_CONFIRMATION.toNanos();
                         return check;
                     }));
             return check;

@@ -78,7 +78,7 @@ public final class SearchService {
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
         SearchScheduler.Job job = node.searchScheduler()
                 .admitJob(
-                        ReplyAdmission.getMaxWait(purpose),
+                        ReplyAdmission.getMaxBacklog(purpose),
                         !isInteractive || request.shardQueries().size() > 1);
         Optional<ManifestCache.LoadedManifest> manifest = manifests.findManifest(request.build());
         SearchWaves waves = SearchWaves.planWaves(
