@@ -51,6 +51,11 @@ command compares the start of each new file with the first chunk of every stored
 32 MiB of rows per new file. The commit repeats the check of the name, because two commands can overlap; a flag in the
 command lets older log entries replay to the same state.
 
+A second check found two more ways to 1,600 rows. A file that was cut inside a number matches no checksum, so only its path
+identifies it, and a symbolic link hid that. Links are now resolved at the time of the check, in stored names too, which leaves the
+catalog unchanged. Two new files of one command were not compared at all. They are now grouped by their first row, and only a group of
+several is read further: parsing a chunk of every file would serialize a first import with `--on-workers`.
+
 ## Removals
 
 The catalog keeps the name and fingerprint of a removed file, and its checksums. A flag in the

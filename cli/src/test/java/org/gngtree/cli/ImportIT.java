@@ -96,7 +96,7 @@ class ImportIT {
         assertThat(runApiCommand("dataset", "import", "nightly", first, "--skip-imported")
                         .err())
                 .contains("skipped 1 of 1 files");
-        generateFile(nightly.resolve("2.fbin"), 20);
+        generateFile(nightly.resolve("2.fbin"), 20, "--seed", 7);
         assertThat(importRows("nightly", nightly, "--skip-imported")).isEqualTo(120);
         assertThat(importRows("nightly", first)).isEqualTo(220);
         assertThat(importRows("nightly", first)).isEqualTo(320);
@@ -133,6 +133,36 @@ class ImportIT {
                         .get("row_count")
                         .asLong())
                 .isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void skipImportedRefusesTwoVersionsInOneCommand(int cutByteCount) throws IOException {
+        String dataset = "versions-" + cutByteCount;
+        Object[] command = {"dataset", "import", dataset, "--skip-imported"};
+        Path half = writeCutFile(dataset + "-half.csv", 600, cutByteCount);
+        Path whole = writeCutFile(dataset + "-whole.csv", 1000, 0);
+
+        runApiCommand(joinArguments(command, half, whole)).assertFailure(whole + ": ", "599 rows as " + half);
+        runApiCommand(joinArguments(command, whole, half)).assertFailure(whole + ": ", "599 rows as " + half);
+
+        Files.writeString(half, Files.readString(half).replace("598.5,", "598.75,"));
+        assertThat(importRows(dataset, half, whole, "--skip-imported")).isEqualTo(1600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipImportedResolvesSymbolicLinks(boolean importsLinkFirst) throws IOException {
+        String dataset = "linked-" + importsLinkFirst;
+        Path file = writeCutFile(dataset + ".csv", 600, 2);
+        Path link = Files.createSymbolicLink(shared.resolve(dataset + "-link.csv"), file);
+        assertThat(importRows(dataset, importsLinkFirst ? link : file, "--skip-imported"))
+                .isEqualTo(600);
+
+        writeCutFile(dataset + ".csv", 1000, 0);
+
+        runApiCommand("dataset", "import", dataset, importsLinkFirst ? file : link, "--skip-imported")
+                .assertFailure("same path", "dataset remove-file " + dataset + " --id 1");
     }
 
     @ParameterizedTest
@@ -407,11 +437,18 @@ class ImportIT {
         return importRows("uploaded", file, "--label-column=name", "--skip-imported");
     }
 
-    private static Path generateFile(Path file, int rowCount) {
-        CommandResult.runInProcess(
-                        "generate", file, "--count", rowCount, "--distribution", "uniform", "--dimension", DIMENSION)
-                .assertSuccess();
+    private static Path generateFile(Path file, int rowCount, Object... options) {
+        Object[] command = {"generate", file, "--count", rowCount, "--distribution", "uniform", "--dimension", DIMENSION
+        };
+        CommandResult.runInProcess(joinArguments(command, options)).assertSuccess();
         return file;
+    }
+
+    private static Path writeCutFile(String name, int rowCount, int cutByteCount) throws IOException {
+        String text = String.join(
+                "",
+                IntStream.range(0, rowCount).mapToObj(row -> row + ".5,0.25\n").toList());
+        return Files.writeString(shared.resolve(name), text.substring(0, text.length() - cutByteCount));
     }
 
     private static Path writeLabelledFile(String name, int firstRow, int endRow) throws IOException {

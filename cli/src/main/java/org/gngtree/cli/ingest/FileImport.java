@@ -90,6 +90,7 @@ public final class FileImport {
             for (VectorFile file : files.getFiles()) {
                 check.checkFile(file);
             }
+            PartialCopyCheck.checkFiles(files.getFiles());
             result = appendFiles(files, fingerprints);
         }
         selection.getMessages().forEach(console::printMessage);
