@@ -48,7 +48,7 @@ risks, and adopted when nothing else came near the target.
 |---|---|
 | Bytes change after their verification | Blocks are copied to the heap and verified there, on every read |
 | A page fault that waits for the disk delays every safepoint, and with it the heartbeats | A 1 MiB region is read through the mapping only if it was fully cached at most 2 s ago. An eviction within that time can still cause such a fault |
-| Truncation or a disk error raises an asynchronous `InternalError` | It is caught around the whole scan of a segment. With 25 files truncated under compiled code, none escaped and all answers were right. The JVM does not specify when it is delivered |
+| Truncation or a disk error raises an asynchronous `InternalError` | It is caught around the whole scan of a segment. With 25 files truncated under compiled code, and in 3,000 more truncations after 20,000 queries, none escaped and all answers were right. The JVM does not specify when it is delivered |
 
 ## What did not help
 

@@ -6,6 +6,7 @@ import static org.gngtree.core.shard.TestIndex.INSTANCE_ID;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -119,6 +120,26 @@ class CellFileTest {
             }
         }
         assertThat(shard.checkAnswer(file)).isFalse();
+    }
+
+    /** The JVM reports a fault in a mapping asynchronously, and compiled code checks for it less often than the interpreter. */
+    @Test
+    void truncationUnderCompiledCodeRaisesNoError(@TempDir Path directory) throws IOException {
+        Shard shard = new Shard(generateUniformRows(10_000, 2), 10_000);
+        byte[] contents = shard.getExactCells();
+        Path path = Files.write(directory.resolve("cells"), contents);
+        try (CellFile file = CellFile.open(FileByteSource.open(path), INSTANCE_ID, shard.summary);
+                RandomAccessFile writer = new RandomAccessFile(path.toFile(), "rw")) {
+            for (int trial = 0; trial < 3000; trial++) {
+                assertThat(shard.checkAnswer(file)).isTrue();
+                if (trial % 10 == 0) {
+                    writer.setLength(random.nextInt(contents.length));
+                    shard.checkAnswer(file);
+                    writer.seek(0);
+                    writer.write(contents);
+                }
+            }
+        }
     }
 
     private RowBlock generateUniformRows(int rowCount, int dimension) {
