@@ -56,6 +56,8 @@ Simulated: seeds 1 to 1,998 pass, in which the new fault `CHUNK_LOSS` destroys 8
   `query_messages` refused the measurements of the very search that it held. Admitting 1 MiB unconditionally was too little,
   because one request has that size. With four clients on the survivor of three workers (3M rows of `manifold`, heaps of 256 and
   512 MiB, one run each), 16 of 1,136 queries were refused; with 4 MiB, none of 2,066 (measured).
+- A drain kept the builder's row files but dropped its index replicas, so queries got 503 until a lost chunk was restored. The
+  planner now keeps those replicas until the chunk is back or an attempt has missed rows.
 - `MigrationTest` and `VerifyTest` drew a random plan but needed row files. They now ask for them.
 
 ## What remains

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -69,6 +70,34 @@ class LostChunkTest {
 
             drainAndEraseWorker(builder);
 
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
+    void drainingBuilderAnswersUntilTheChunkIsRestored() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            Runnable removeDelay = cluster.getNetwork().delayCalls(_ -> true, "repair.restore", Duration.ofSeconds(30));
+            corruptReplicas(scripted.findFirstChunk());
+            CompletableFuture<Void> verification = scripted.client.startTask(() -> {
+                assertThat(verifyVersion().valid()).isFalse();
+            });
+            scripted.convergence.runWithDeadline("loss-is-detected", () -> {
+                while (getClusterStatus().unavailableBlobCount() == 0) {
+                    scripted.client.sleep(Duration.ofMillis(100));
+                }
+            });
+
+            startDrain(builder);
+            for (int second = 0; second < 60; second++) {
+                scripted.client.sleep(Duration.ofSeconds(1));
+                scenario.requireAnswer(cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery());
+            }
+
+            removeDelay.run();
+            verification.join();
+            scripted.convergence.awaitDrain(builder.getName());
             assertInputIsRestored();
         });
     }

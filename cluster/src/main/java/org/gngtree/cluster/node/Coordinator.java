@@ -152,7 +152,10 @@ final class Coordinator {
                 "Planning repairs",
                 isCurrent,
                 MAINTENANCE_INTERVAL,
-                new RepairPlanner(leadership, replicator)::planRepairs);
+                new RepairPlanner(
+                        leadership,
+                        replicator,
+                        name -> repair.findMissingRows(name).isEmpty())::planRepairs);
         tasks.repeatWhile(
                 "Rebuilding shards",
                 isCurrent,

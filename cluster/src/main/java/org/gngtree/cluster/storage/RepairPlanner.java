@@ -1,12 +1,17 @@
 package org.gngtree.cluster.storage;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.RowOrigin;
 import org.gngtree.cluster.membership.Leadership;
 
 /**
@@ -22,10 +27,13 @@ public final class RepairPlanner {
 
     private final Leadership leadership;
     private final BlobReplicator replicator;
+    private final Predicate<String> isRestorable;
 
-    public RepairPlanner(Leadership leadership, BlobReplicator replicator) {
+    /** {@code isRestorable} accepts the name of a lost chunk unless the last attempt to restore it has missed rows. */
+    public RepairPlanner(Leadership leadership, BlobReplicator replicator, Predicate<String> isRestorable) {
         this.leadership = leadership;
         this.replicator = replicator;
+        this.isRestorable = isRestorable;
     }
 
     /** Commits the replica changes that are due. */
@@ -35,9 +43,11 @@ public final class RepairPlanner {
         Placement placement = replicator.getPlacement(catalog);
         RepairTargets targets = new RepairTargets(health, placement);
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
+        Map<RowOrigin, Boolean> isRestoringByOrigin = new HashMap<>();
         for (Blob blob : catalog.blobs().values()) {
             List<String> replicas = planReplicas(health, placement, targets, blob);
-            if (!replicas.equals(blob.replicas())) {
+            if (!replicas.equals(blob.replicas())
+                    && !dropsRequiredRowFile(health, blob, replicas, isRestoringByOrigin)) {
                 changes.add(new MemberCommands.ChangeReplicas.Change(blob.name(), blob.replicas(), replicas));
                 if (changes.size() == MAX_CHANGE_COUNT) {
                     break;
@@ -47,6 +57,22 @@ public final class RepairPlanner {
         if (!changes.isEmpty()) {
             leadership.commitCommand(new MemberCommands.ChangeReplicas(changes));
         }
+    }
+
+    /** Until a lost chunk is restored, only the builder of a shard, which is its first replica, can answer from its rows. */
+    private boolean dropsRequiredRowFile(
+            ReplicaHealth health, Blob blob, List<String> replicas, Map<RowOrigin, Boolean> isRestoringByOrigin) {
+        if (!BlobKind.INDEX.matchesName(blob.name()) || blob.replicas().isEmpty()) {
+            return false;
+        }
+        String builder = blob.replicas().getFirst();
+        Catalog catalog = health.getCatalog();
+        return !replicas.contains(builder)
+                && health.isAlive(builder)
+                && isRestoringByOrigin.computeIfAbsent(
+                        RowOrigin.fromFileName(catalog, BlobNames.getSiblingName(blob.name(), BlobKind.ROWS)),
+                        origin -> origin.listInputNames(catalog).stream()
+                                .anyMatch(name -> health.isLost(catalog.requireBlob(name)) && isRestorable.test(name)));
     }
 
     private static List<String> planReplicas(
