@@ -29,7 +29,7 @@ public final class SearchScheduler {
     private static final Duration READMISSION_TIME = SLICE.multipliedBy(3);
 
     /** The threads beyond the core count overlap reads of rows that are not cached. */
-    private static final int EXTRA_CHEAP_THREAD_COUNT = 3;
+    private static final int EXTRA_CHEAP_THREAD_COUNT = 5;
 
     private static final int EXTRA_EXPENSIVE_THREAD_COUNT = 1;
 

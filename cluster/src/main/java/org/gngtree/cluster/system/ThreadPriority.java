@@ -25,10 +25,10 @@ public final class ThreadPriority {
     static final int EXCESS_QUERY_NICE_VALUE = 11;
 
     /**
-     * Nice values by prefix of the thread name. They let queries preempt these threads, which still outweigh a build
-     * thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
+     * Nice values by prefix of the thread name. They let queries preempt these threads, which weigh at least as much as a
+     * build thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
      */
-    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 5, "bulk-io-", 5);
+    private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 7, "bulk-io-", 5);
 
     private ThreadPriority() {}
 

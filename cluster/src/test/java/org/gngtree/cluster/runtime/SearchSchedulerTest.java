@@ -50,19 +50,19 @@ class SearchSchedulerTest {
     void expensiveJobFinishesDuringABacklogOfCheapOnes() {
         CompletableFuture<Boolean> expensive = startJob(100);
         List<CompletableFuture<Boolean>> cheap = startJobs(1000, 1);
-        runSlices(60);
+        runSlices(80);
         assertThat(expensive).isCompleted();
         assertThat(cheap.getLast()).isNotDone();
     }
 
     @Test
     void backlogOfCheapJobsRefusesNewOnesUntilItHasDrained() {
-        startJobs(5, 1);
+        startJobs(7, 1);
         scheduler.advanceTime(MAX_BACKLOG);
         CompletableFuture<Boolean> admitted = startJob(1);
         scheduler.advanceTime(Duration.ofMillis(1));
         assertRefused(false);
-        runSlices(6);
+        runSlices(8);
         assertThat(admitted).isCompleted();
         assertThat(searches.admitJob(MAX_BACKLOG, false).isProgressing()).isTrue();
     }
