@@ -64,7 +64,7 @@ final class BenchmarkIndex implements RowStore {
                 cellFiles.put(
                         shards.getLast(),
                         CellFile.open(
-                                new CountingSource(FileByteSource.open(path), pageCount),
+                                new CountingSource(FileByteSource.openMappable(path, System::nanoTime), pageCount),
                                 LocalIndex.INSTANCE_ID,
                                 manifest.getSummary(shard)));
             }

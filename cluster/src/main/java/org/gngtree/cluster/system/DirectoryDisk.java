@@ -38,7 +38,7 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public ByteSource openFile(String name) throws IOException {
-        return FileByteSource.open(resolveFile(name));
+        return FileByteSource.openMappable(resolveFile(name), System::nanoTime);
     }
 
     @Override

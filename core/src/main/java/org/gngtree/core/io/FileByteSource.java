@@ -8,6 +8,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +21,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileByteSource implements ByteSource {
     private final Path path;
+    private final @Nullable LongSupplier clock;
     private final ReentrantLock reopenLock = new ReentrantLock();
     private volatile FileChannel channel;
     private boolean closed; // Guarded by reopenLock.
     private @Nullable Arena mappingArena; // Guarded by reopenLock.
 
-    private FileByteSource(Path path, FileChannel channel) {
+    private FileByteSource(Path path, FileChannel channel, @Nullable LongSupplier clock) {
+        this.clock = clock;
         this.path = path;
         this.channel = channel;
     }
 
     public static FileByteSource open(Path path) throws IOException {
-        return new FileByteSource(path, FileChannel.open(path));
+        return new FileByteSource(path, FileChannel.open(path), null);
+    }
+
+    /** Opens a file that supports {@link #mapContents}, which needs a {@code clock} of monotonic nanoseconds. */
+    public static FileByteSource openMappable(Path path, LongSupplier clock) throws IOException {
+        return new FileByteSource(path, FileChannel.open(path), clock);
     }
 
     @Override
@@ -53,11 +61,14 @@ public final class FileByteSource implements ByteSource {
     @Override
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this source.
     public ByteSource mapContents() {
+        if (clock == null) {
+            return this;
+        }
         reopenLock.lock();
         try {
             long size = getSize();
             mappingArena = mappingArena == null ? Arena.ofShared() : mappingArena;
-            return new MappedByteSource(this, channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mappingArena));
+            return new MappedByteSource(this, channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mappingArena), clock);
         } catch (IOException | UnsupportedOperationException exception) {
             // A mapping only saves time.
             return this;

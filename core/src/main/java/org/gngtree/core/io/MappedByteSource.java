@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.gngtree.core.data.ByteSource;
 
 /**
@@ -18,18 +19,20 @@ final class MappedByteSource implements ByteSource {
 
     private final ByteSource file;
     private final MemorySegment mapping;
+    private final LongSupplier clock;
 
     /** Races on these two arrays are harmless: either way of reading returns the same bytes. */
     private final long[] nextCheckNanoTimes;
 
     private final boolean[] isRegionCached;
 
-    MappedByteSource(ByteSource file, MemorySegment mapping) {
+    MappedByteSource(ByteSource file, MemorySegment mapping, LongSupplier clock) {
+        this.clock = clock;
         this.file = file;
         this.mapping = mapping;
         isRegionCached = new boolean[Math.toIntExact(mapping.byteSize() / REGION_SIZE + 1)];
         nextCheckNanoTimes = new long[isRegionCached.length];
-        Arrays.fill(nextCheckNanoTimes, System.nanoTime());
+        Arrays.fill(nextCheckNanoTimes, clock.getAsLong());
     }
 
     @Override
@@ -64,7 +67,7 @@ final class MappedByteSource implements ByteSource {
     }
 
     private boolean isCached(long position, long endPosition) {
-        long nanoTime = System.nanoTime();
+        long nanoTime = clock.getAsLong();
         for (int region = (int) (position / REGION_SIZE); region * REGION_SIZE < endPosition; region++) {
             if (nanoTime - nextCheckNanoTimes[region] >= 0) {
                 long start = region * REGION_SIZE;

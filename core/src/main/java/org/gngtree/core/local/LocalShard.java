@@ -68,7 +68,7 @@ record LocalShard(Path directory, int shardIndex) {
 
     private static <R> R openFile(Path file, TaskPool.Task<ByteSource, R> opener) throws IOException {
         return nameDamagedFile(file, path -> {
-            ByteSource source = FileByteSource.open(path);
+            ByteSource source = FileByteSource.openMappable(path, System::nanoTime);
             try {
                 return opener.apply(source);
             } catch (IOException exception) {

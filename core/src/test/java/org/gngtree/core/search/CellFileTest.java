@@ -110,7 +110,7 @@ class CellFileTest {
     void damageTruncationAndClosingOfAMappedFileAreDetected(@TempDir Path directory) throws IOException {
         Shard shard = new Shard(generateUniformRows(10_000, 16), 10_000);
         Path path = Files.write(directory.resolve("cells"), shard.getExactCells());
-        CellFile file = CellFile.open(FileByteSource.open(path), INSTANCE_ID, shard.summary);
+        CellFile file = CellFile.open(FileByteSource.openMappable(path, System::nanoTime), INSTANCE_ID, shard.summary);
         try (file) {
             for (int size : new int[] {shard.getExactCells().length, 0}) {
                 assertThat(shard.checkAnswer(file)).isTrue();
@@ -128,7 +128,8 @@ class CellFileTest {
         Shard shard = new Shard(generateUniformRows(10_000, 2), 10_000);
         byte[] contents = shard.getExactCells();
         Path path = Files.write(directory.resolve("cells"), contents);
-        try (CellFile file = CellFile.open(FileByteSource.open(path), INSTANCE_ID, shard.summary);
+        try (CellFile file =
+                        CellFile.open(FileByteSource.openMappable(path, System::nanoTime), INSTANCE_ID, shard.summary);
                 RandomAccessFile writer = new RandomAccessFile(path.toFile(), "rw")) {
             for (int trial = 0; trial < 3000; trial++) {
                 assertThat(shard.checkAnswer(file)).isTrue();

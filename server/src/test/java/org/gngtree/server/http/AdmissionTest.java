@@ -60,7 +60,7 @@ class AdmissionTest {
         try (var fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS)) {
             MemoryBudget budget = fixture.monitors.memory();
             // With a full cache, uploads have only their guarantee of 64 MiB.
-            budget.openReservation(MemoryPool.SHARD_CACHE).forceResize(ApiFixture.HEAP_BYTES);
+            budget.openReservation(MemoryPool.BUILD_CACHE).forceResize(ApiFixture.HEAP_BYTES);
             holdRequests(fixture, UPLOAD, 4, 1);
             holdRequests(fixture, UPLOAD, ImportSession.MAX_CHUNK_BYTES, 1);
 
