@@ -38,6 +38,9 @@ public final class Scatter<I, R> {
 
     public static final Duration MAX_CONFIRMATION = Duration.ofSeconds(2);
 
+    /** A scatter with this many calls could be refused by many nodes in one overload, so its substitutes need the hedging budget. */
+    private static final int MIN_WIDE_GROUP_COUNT = 16;
+
     private final Scheduler scheduler;
     private final HedgePolicy hedgePolicy;
     private final Function<I, List<String>> replicaFunction;
@@ -318,6 +321,12 @@ public final class Scatter<I, R> {
             boolean mayConcernOneItem = !Rpc.isUnreachable(error) && error.getCode() != ErrorCode.OVERLOADED;
             if (!group.isSubstituted && group.items.size() > 1 && mayConcernOneItem) {
                 bisectGroup(group);
+            } else if (!group.isSubstituted
+                    && error.getCode() == ErrorCode.OVERLOADED
+                    && topGroupCount >= MIN_WIDE_GROUP_COUNT
+                    && !hedgeBudget.getAsBoolean()) {
+                group.isSubstituted = true;
+                group.hasFailedSubstitute = true;
             } else if (!group.isSubstituted) {
                 substituteGroup(group);
             }

@@ -41,6 +41,13 @@ public final class WorkerLatencies {
         this.scheduler = scheduler;
     }
 
+    /** Uses {@code latency} as the median until calls have been timed. Returns this object. */
+    public synchronized WorkerLatencies assumeLatency(Duration latency) {
+        Arrays.fill(recentNanos, latency.toNanos());
+        medianNanos = latency.toNanos();
+        return this;
+    }
+
     /** Runs {@code call}, which sends {@code probeCount} probes to {@code worker}, and records its timing. */
     public <T> CompletableFuture<T> timeCall(String worker, int probeCount, Supplier<CompletableFuture<T>> call) {
         return watchCall(worker, () -> sampleCall(probeCount, call));

@@ -96,6 +96,23 @@ class ScatterTest {
     }
 
     @Test
+    void wideScatterRepeatsRefusedCallsOnlyWithinTheBudget() {
+        Scatter<Integer, Integer> scatter = new Scatter<>(
+                (node, items) -> node.startsWith("first")
+                        ? CompletableFuture.failedFuture(new ApiException(ErrorCode.OVERLOADED, "refused"))
+                        : CompletableFuture.completedFuture(items.getFirst()),
+                scheduler,
+                HedgePolicy.BUILD,
+                item -> List.of("first-" + item, "second-" + item));
+        AtomicInteger budget = new AtomicInteger(ITEMS.size());
+        scatter.limitHedging(() -> budget.getAndDecrement() > 0);
+
+        assertThat(scatter.collectReplies(ITEMS)).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThatThrownBy(() -> scatter.collectReplies(ITEMS)).hasMessage("refused");
+        assertThat(scatter.collectReplies(List.of(7))).containsExactly(7);
+    }
+
+    @Test
     void keepsTheCallsInFlightWithinTheLimit() {
         AtomicInteger callCount = new AtomicInteger();
         AtomicInteger maxCallCount = new AtomicInteger();

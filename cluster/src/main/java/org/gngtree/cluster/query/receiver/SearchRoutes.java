@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.receiver;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node knows about the ways to the workers, shared by all its queries. Thread-safe. */
 final class SearchRoutes {
+    /** The first calls open connections and run uncompiled code on every worker, so hedging them would only add load. */
+    private static final Duration INITIAL_LATENCY = Duration.ofMillis(500);
+
     private final NodeContext node;
     private final WorkerLatencies workerLatencies;
     private final WorkerLatencies relayLatencies;
@@ -23,8 +27,10 @@ final class SearchRoutes {
 
     SearchRoutes(NodeContext node) {
         this.node = node;
-        workerLatencies = new WorkerLatencies(node.scheduler(), WorkerLatencies.BASE_HEDGE);
-        relayLatencies = new WorkerLatencies(node.scheduler(), WorkerLatencies.RELAY_HEDGE);
+        workerLatencies =
+                new WorkerLatencies(node.scheduler(), WorkerLatencies.BASE_HEDGE).assumeLatency(INITIAL_LATENCY);
+        relayLatencies =
+                new WorkerLatencies(node.scheduler(), WorkerLatencies.RELAY_HEDGE).assumeLatency(INITIAL_LATENCY);
         recentCatalogs = new RecentCatalogs(node.scheduler());
     }
 
