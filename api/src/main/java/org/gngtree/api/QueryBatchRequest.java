@@ -20,7 +20,7 @@ public record QueryBatchRequest(
         @Nullable Double timeoutSeconds) {
     public static final int MAX_QUERY_COUNT = 256;
 
-    /** The largest sum of k. It bounds the work of a batch, whose kNN queries all run at the interactive priority. */
+    /** The largest sum of k. It bounds the work of a batch. */
     public static final int MAX_NEIGHBOUR_COUNT = 100_000;
 
     @JsonCreator

@@ -56,7 +56,7 @@ public final class InputRows {
     /**
      * Returns {@link Query#measureRow} of each row of each request.
      *
-     * @param purpose {@code QUERY}, or {@code LARGE_QUERY} for the lowest priority
+     * @param purpose {@code QUERY}, or {@code LARGE_QUERY} for the bulk connections
      */
     public List<double[]> measureRows(
             BuildKey build, List<RowRequest> requests, RpcMethod.Purpose purpose, Deadline deadline) {
@@ -71,7 +71,7 @@ public final class InputRows {
         return batch.getMeasurements();
     }
 
-    /** Returns the rows with {@code ids}, in that order. The workers read them at the lowest priority. */
+    /** Returns the rows with {@code ids}, in that order. The workers read them as background work. */
     public RowBlock readRows(BuildKey build, long[] ids) {
         ChunkLocator locator = findLocalInput(build).orElseGet(() -> fetchInput(build));
         int rowBytes = locator.getDimension() * Float.BYTES;

@@ -27,7 +27,7 @@ public enum MemoryPool {
     MERGES(1.0 / 8, 4),
     /** Searches and label reads on a worker that need little. */
     SMALL_SEARCHES(1.0 / 16, 8),
-    /** The other searches and label reads of interactive priority. */
+    /** The other searches and label reads on the interactive connections. */
     BATCH_SEARCHES(1.0 / 8, 24),
     /** Large range searches, scans and refills of row files, which wait for the threads of builds. */
     BACKGROUND_SEARCHES(1.0 / 8, 64),

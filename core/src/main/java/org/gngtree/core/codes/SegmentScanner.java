@@ -53,6 +53,15 @@ public final class SegmentScanner {
         }
     }
 
+    /** Calls the kernels that a scan of a small {@code segment} calls too rarely for the JIT compiler, and returns a meaningless sum. */
+    public static double exerciseKernels(CodeSegment segment) {
+        byte[] sums = new byte[TileReader.SLICE_ROW_COUNT];
+        ScanKernels.SELECTED.measureBoxes(
+                segment, 0, new byte[segment.getAxisCount(0)], new byte[CodeSegment.FULL_BLOCK_SIZE], sums);
+        return (double) ScanKernels.SELECTED.selectSums(sums, 0, 1)
+                + ScanKernels.SELECTED.measurePositions(segment.grid, segment.grid.steps(), segment.grid.steps());
+    }
+
     private static ProbeScan createScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
         tile.segment.basis.checkDimension(probe.basis.dimension);
         Normalization normalization = tile.segment.normalization;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,9 +13,14 @@ import java.util.stream.IntStream;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.cells.CellFileWriter;
+import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.codes.SegmentScanner;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.filter.BoxBounds;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
@@ -28,6 +34,7 @@ final class SearchWarmUp {
     private static final int LEAF_SIZE = 150;
     private static final int WRITE_COUNT = 3;
     private static final int BATCH_COUNT = 225;
+    private static final int KERNEL_CALL_COUNT = 30_000;
     private static final String INSTANCE_ID = "warm-up";
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
@@ -73,8 +80,21 @@ final class SearchWarmUp {
                 }
                 SharedScan.run(tasks, new Store(subtrees, cellFiles.get(index / 3 % cellFiles.size())));
             }
+            exerciseRareKernels(shards.getFirst().getSubtrees().getFirst());
         } catch (IOException exception) {
             throw new UncheckedIOException("an in-memory shard cannot fail", exception);
+        }
+    }
+
+    /** These calls take seconds until they are compiled, and milliseconds afterwards. */
+    private void exerciseRareKernels(IndexSubtree subtree) {
+        CodeSegment codes =
+                Objects.requireNonNull(subtree.getSegment(subtree.getSpan()).getCodes());
+        float[] vector = drawVector(0, false);
+        double sum = 0;
+        for (int call = 0; call < KERNEL_CALL_COUNT && Kernels.isSimd(); call++) {
+            sum += SegmentScanner.exerciseKernels(codes)
+                    + BoxBounds.computeLowerBound(subtree.getRoot().box(), vector, sum);
         }
     }
 

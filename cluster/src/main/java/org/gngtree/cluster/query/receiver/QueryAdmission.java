@@ -51,7 +51,7 @@ final class QueryAdmission {
         this.scheduler = scheduler;
     }
 
-    /** Runs the steps of a request that have the interactive priority, or throws {@link ErrorCode#OVERLOADED}. */
+    /** Runs the steps of a request that use the interactive connections, or throws {@link ErrorCode#OVERLOADED}. */
     void runInteractiveSearch(Runnable search) {
         admitRequest();
         boolean hasSucceeded = false;
