@@ -29,7 +29,7 @@ public enum MemoryPool {
     SMALL_SEARCHES(1.0 / 16, 8),
     /** The other searches and label reads on the interactive connections. */
     BATCH_SEARCHES(1.0 / 8, 24),
-    /** Large range searches, scans and refills of row files, which wait for the threads of builds. */
+    /** Large range searches, scans and refills of row files. */
     BACKGROUND_SEARCHES(1.0 / 8, 64),
     /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
     TRANSFERS(1.0 / 16, 16),

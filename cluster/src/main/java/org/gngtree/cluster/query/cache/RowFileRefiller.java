@@ -23,8 +23,8 @@ import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
 
 /**
- * Rewrites the row files that this worker lacks for the shards that it answers for, from the input chunks and at the lowest
- * priority. Nothing waits for it: searches read from the chunks meanwhile. Used by one thread.
+ * Rewrites the row files that this worker lacks for the shards that it answers for, from the input chunks and as background
+ * work. Nothing waits for it: searches read from the chunks meanwhile. Used by one thread.
  */
 public final class RowFileRefiller {
     /** Outlasts a builder's own write and a temporary placement. It is also the pause after a failed attempt. */
