@@ -2,10 +2,10 @@ package org.gngtree.cli;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.cli.ingest.FileNames;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,10 +26,9 @@ final class FileSelector {
         if (id != null) {
             return id;
         }
-        // An import records the absolute path of a local file.
-        Set<String> names = Set.copyOf(List.of(
-                String.valueOf(name),
-                Path.of(String.valueOf(name)).toAbsolutePath().normalize().toString()));
+        // An import records the absolute path of a local file, and resolves its links under --skip-imported.
+        String path = Path.of(String.valueOf(name)).toAbsolutePath().normalize().toString();
+        List<String> names = List.of(String.valueOf(name), path, FileNames.resolveLinks(path));
         List<Long> ids = client.listFiles(dataset).stream()
                 .filter(file -> !file.removed() && names.contains(file.name()))
                 .map(ImportedFile::id)

@@ -437,6 +437,21 @@ class ImportIT {
         return importRows("uploaded", file, "--label-column=name", "--skip-imported");
     }
 
+    @Test
+    void skipImportedRemembersTheTargetOfALink() throws IOException {
+        Path first = writeCutFile("retargeted-1.csv", 600, 2);
+        Path link = Files.createSymbolicLink(shared.resolve("retargeted-link.csv"), first);
+        assertThat(importRows("retargeted", link, "--skip-imported")).isEqualTo(600);
+        writeCutFile("retargeted-1.csv", 1000, 0);
+        Files.delete(link);
+        Files.createSymbolicLink(link, Files.writeString(shared.resolve("retargeted-2.csv"), "7.5,8.5\n"));
+
+        runApiCommand("dataset", "import", "retargeted", first, "--skip-imported")
+                .assertFailure("same path");
+        assertThat(importRows("retargeted", link, "--skip-imported")).isEqualTo(601);
+        runApiCommand("dataset", "remove-file", "retargeted", "--file", link).assertSuccess();
+    }
+
     private static Path generateFile(Path file, int rowCount, Object... options) {
         Object[] command = {"generate", file, "--count", rowCount, "--distribution", "uniform", "--dimension", DIMENSION
         };

@@ -50,10 +50,19 @@ class LostChunkTest {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             Blob chunk = scripted.findFirstChunk();
             SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            Runnable removeDelay =
+                    cluster.getNetwork().delayCalls(_ -> true, "repair.restore", COLLECTION_DURATION.plusMinutes(1));
             corruptReplicas(chunk);
-            assertThat(verifyVersion().valid()).isFalse();
+            CompletableFuture<Void> verification = detectLoss();
+
             startDrain(builder);
             scripted.listHolders(chunk).forEach(this::restartNode);
+            scripted.client.sleep(COLLECTION_DURATION);
+            assertThat(cluster.listNodes(node -> node.getMachine().getDisk().hasIntactFile(chunk.name())))
+                    .isEmpty();
+
+            removeDelay.run();
+            verification.join();
 
             scripted.convergence.awaitDrain(builder.getName());
             scripted.client.sleep(COLLECTION_DURATION);
@@ -80,14 +89,7 @@ class LostChunkTest {
             SimulatedNode builder = getBuilder(findShardOfFirstChunk());
             Runnable removeDelay = cluster.getNetwork().delayCalls(_ -> true, "repair.restore", Duration.ofSeconds(30));
             corruptReplicas(scripted.findFirstChunk());
-            CompletableFuture<Void> verification = scripted.client.startTask(() -> {
-                assertThat(verifyVersion().valid()).isFalse();
-            });
-            scripted.convergence.runWithDeadline("loss-is-detected", () -> {
-                while (getClusterStatus().unavailableBlobCount() == 0) {
-                    scripted.client.sleep(Duration.ofMillis(100));
-                }
-            });
+            CompletableFuture<Void> verification = detectLoss();
 
             startDrain(builder);
             for (int second = 0; second < 60; second++) {
@@ -410,5 +412,18 @@ class LostChunkTest {
         worker.getMachine().killProcess();
         scripted.client.sleep(Duration.ofSeconds(10));
         scripted.client.runWithRetries("remove", api -> api.removeNode(worker.getName(), worker.getName()));
+    }
+
+    /** Starts a verification, and returns it once the leader knows of a lost file. */
+    private CompletableFuture<Void> detectLoss() {
+        CompletableFuture<Void> verification = scripted.client.startTask(() -> {
+            assertThat(verifyVersion().valid()).isFalse();
+        });
+        scripted.convergence.runWithDeadline("loss-is-detected", () -> {
+            while (getClusterStatus().unavailableBlobCount() == 0) {
+                scripted.client.sleep(Duration.ofMillis(100));
+            }
+        });
+        return verification;
     }
 }

@@ -1,8 +1,6 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,7 +32,7 @@ final class ChangedFileCheck {
 
     private void addFile(FileIdentity file) {
         filesByName.put(file.name(), file);
-        filesByName.putIfAbsent(resolveLinks(file.name()), file);
+        filesByName.putIfAbsent(FileNames.resolveLinks(file.name()), file);
         String fingerprint = file.fingerprint();
         if (fingerprint != null) {
             filesByContent.put(FileFingerprints.getContentPrefix(fingerprint), file);
@@ -55,21 +53,11 @@ final class ChangedFileCheck {
         if (sameName != null) {
             throw createError(file, sameName, "has the same path");
         }
-        FileIdentity sameTarget = filesByName.get(resolveLinks(location));
+        FileIdentity sameTarget = filesByName.get(FileNames.resolveLinks(location));
         if (sameTarget != null) {
             throw createError(file, sameTarget, "has the same path once symbolic links are resolved");
         }
         checkFirstRows(file);
-    }
-
-    /** Returns {@code location} unchanged unless it is the absolute path of an accessible file. */
-    private static String resolveLinks(String location) {
-        try {
-            Path path = Path.of(location);
-            return path.isAbsolute() ? path.toRealPath().toString() : location;
-        } catch (IOException | InvalidPathException _) {
-            return location;
-        }
     }
 
     /** Row checksums are sums, so one read of at most a chunk serves all lengths. */

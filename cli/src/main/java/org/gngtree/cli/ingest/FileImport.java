@@ -146,9 +146,13 @@ public final class FileImport {
                 files.getFiles().stream().map(VectorFile::input).toList();
         Map<String, String> fingerprints = new LinkedHashMap<>();
         for (InputFile input : inputs) {
-            String name = input.getAbsoluteLocation();
+            // A link may have another target by the time that a later version of the file is compared with this name.
+            String location = settings.skipsImported()
+                    ? FileNames.resolveLinks(input.getAbsoluteLocation())
+                    : input.getAbsoluteLocation();
+            String name = location;
             for (int copyNumber = 2; fingerprints.containsKey(name); copyNumber++) {
-                name = input.getAbsoluteLocation() + " (" + copyNumber + ")";
+                name = location + " (" + copyNumber + ")";
             }
             fingerprints.put(name, fileFingerprints.getFingerprint(input));
         }

@@ -79,7 +79,8 @@ final class FileSelection {
                 .map(FileIdentity::name)
                 .collect(Collectors.toSet());
         for (VectorFile file : newFiles) {
-            if (removedNames.contains(file.input().getAbsoluteLocation())) {
+            String location = file.input().getAbsoluteLocation();
+            if (removedNames.contains(location) || removedNames.contains(FileNames.resolveLinks(location))) {
                 messages.add(file.input().getLocation()
                         + " was modified since its removal; the dataset now holds its new contents");
             }
