@@ -24,6 +24,7 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [codes](codes.md) | 6-bit codes in a PCA basis, their margins, and slower boxes |
 | | [batch-search](batch-search.md) | Searching by bounds in few rounds, and exact leaves of near-duplicates |
 | | [box-cells](box-cells.md) | Unreplicated cell files for boxes, and mapping them |
+| | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
 | | [lost-input](lost-input.md) | Restoring lost chunks, and checking the input before a deletion |
