@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.gngtree.cluster.rpc.Codec;
@@ -23,11 +24,17 @@ final class CatalogFormat {
     /** Adds commands and optional fields in the same way, such as the check of a changed file at an import's commit. */
     private static final int VERSION_CHANGED_FILES = 4;
 
+    /** Adds commands and optional fields in the same way, such as the record of a refused request. */
+    private static final int VERSION_REFUSED_REQUESTS = 5;
+
+    private static final Set<Integer> READABLE_VERSIONS =
+            Set.of(VERSION_INPUT_FILES, VERSION_CONTENT_CHECKSUMS, VERSION_CHANGED_FILES, VERSION_REFUSED_REQUESTS);
+
     private CatalogFormat() {}
 
     static byte[] encodeValue(Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(VERSION_CHANGED_FILES);
+        bytes.write(VERSION_REFUSED_REQUESTS);
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
             output.write(Codec.CBOR.writeValueAsBytes(value));
         } catch (IOException error) {
@@ -37,11 +44,9 @@ final class CatalogFormat {
     }
 
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
-        if (bytes[0] != VERSION_INPUT_FILES
-                && bytes[0] != VERSION_CONTENT_CHECKSUMS
-                && bytes[0] != VERSION_CHANGED_FILES) {
+        if (!READABLE_VERSIONS.contains((int) bytes[0])) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]
-                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_CHANGED_FILES
+                    + ", but this release reads versions " + VERSION_INPUT_FILES + " to " + VERSION_REFUSED_REQUESTS
                     + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
