@@ -11,11 +11,15 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [skew](skew.md) | Splitting large children in place, and balancing shards |
 | | [data-movement](data-movement.md) | A pulled, direct shuffle and copied replicas |
 | | [version-layout](version-layout.md) | Replicating codes instead of rows, with and without row files |
+| | [pass-balancing](pass-balancing.md) | Delegating partitions, retained rows and broadcasts before the shuffle |
 | | [stragglers](stragglers.md) | Hedging, speculation and avoiding slow workers |
 | | [worker-memory](worker-memory.md) | Dividing 4 GiB between heap and page cache |
+| | [shard-speed](shard-speed.md) | Bytes, passes and compilation from the sort to the stored shard |
 | | [direct-io](direct-io.md) | Bypassing the page cache, and a heap that never grows |
 | | [worker-scale](worker-scale.md) | Ten times the rows on one core, and resident rows on 32 cores |
 | | [rebuild-runs](rebuild-runs.md) | Every large rebuild, and how much the machines vary |
+| | [release-runs](release-runs.md) | The cluster figures of release 0.1.0 |
+| | [rebuild-under-load](rebuild-under-load.md) | A reservation for builds, later hedges, and fewer transfers in flight |
 | | [small-leaves](small-leaves.md) | Sizing shards by their tree nodes, and limiting a leaf's bytes |
 | | [baseline](baseline.md) | The reference for speed work |
 | Query | [shard-format](shard-format.md) | The shard file and exact search |
@@ -24,6 +28,8 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [codes](codes.md) | 6-bit codes in a PCA basis, their margins, and slower boxes |
 | | [batch-search](batch-search.md) | Searching by bounds in few rounds, and exact leaves of near-duplicates |
 | | [box-cells](box-cells.md) | Unreplicated cell files for boxes, and mapping them |
+| | [cold-scan](cold-scan.md) | Planes within subtrees, nibble planes, and leaf hyperboxes in columns |
+| | [row-prefetch](row-prefetch.md) | Concurrent row reads, and keeping cell files cached |
 | | [processor-shares](processor-shares.md) | Sharing cores among searches and builds, and three causes of collapse |
 | | [stale-reads](stale-reads.md) | Dataset generations, and relays at a version switch |
 | Cluster | [catalog-and-placement](catalog-and-placement.md) | Catalog replicas, declarative repair and copysets |
@@ -39,10 +45,12 @@ One file per design decision: the problem, the options with their numbers, the f
 | | [transport](transport.md) | Framing and TLS |
 | | [memory-budget](memory-budget.md) | Dividing the heap among requests, builds and caches |
 | | [remote-rows](remote-rows.md) | Searching without a row file, and which indexes stay resident |
+| | [failover](failover.md) | What a lost worker costs queries and builds |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
 | | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
+| | [small-files](small-files.md) | The cost of a file in a build |
 | | [import-space](import-space.md) | Admitting and aborting imports by disk space |
 | | [schedule-clock](schedule-clock.md) | Schedules under clock jumps, and the cron syntax |
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |

@@ -265,6 +265,34 @@ Unchanged. Calculated gains for a worker with 5M rows, at 0.09 s per byte: recor
 differences about 0.1 s; both need an index of records. Projected codes cost 0.8 s to send, and about 1 s to recompute on two
 replicas.
 
+## Third pass: the whole command
+
+`local build` should take half the time of 0.1.0 on one core. **It takes 0.72 to 0.88 of it;**
+[docs/performance.md](../docs/performance.md#construction) has the runs. The load average was 12 to 60.
+
+At 2M rows the two compilers took 4.8 of 12.3 s, and start-up and warm-up 3 s more, so the faster
+[writers](shard-speed.md) alone gained nothing. At 8M rows, a third of the time is construction and a fifth the kernel. The
+command also writes 1.5 times the bytes of 0.1.0 on `manifold` (calculated).
+
+| Change | Effect |
+|---|---|
+| Kernels compile after 3% of the usual calls, and their callers wait | 2M rows: 12.5 to 10.1 s. The earlier attempts lacked `ProfileMaturityPercentage=1`; with it, no run left a slow kernel. |
+| Then 0.5% for kernels, four times the thresholds for other code, `InlineSmallCode=500`, and the next change | 10.3, 9.9 s became 7.9, 8.5, 8.4 s, in separate series |
+| Only the named command is registered | `local build -h` on one core: 1.77 to 1.26 s in three pairs |
+| Writes and fsyncs on other threads | 5M rows, with other builds on the disk: 1.6, 2.5, 3.7 s of waiting became 0.4, 1.1, 0.2 s |
+| Each input block is reordered by subtree | 5M rows, both on one core at once: 11.2 to 10.6 s of user time |
+| One reused block per thread for all subtrees of a shard | 0.1 s less system time, within the noise; kept because it is less code |
+
+On six cores, 8M `skewed` rows took 10.4, 9.4, 9.8 s against 12.9, 11.6, 13.0 s at `89945c8`.
+
+| Failed attempt | Result |
+|---|---|
+| No warm-up, with early compilation | No faster in total, and 1 s more in `construction_seconds` |
+| An ahead-of-time cache | 10.2 against 10.4 s. With an incubator module, the JVM does not archive the module graph. |
+| C2 only for this project's classes, or not for the Vector API | At most 0.7 s with the final options, for a directives file in the distribution |
+| 100 times the thresholds for the Vector API's own methods | 13.4 against about 10 s |
+| Huge pages, again | System time 4.1 and 7.5 s instead of about 2.3 s at 5M rows |
+
 ## Not tried
 
 - Encoding a leaf directly after its parent's partitioning, which would save one read from memory of about five.

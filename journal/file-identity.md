@@ -56,6 +56,9 @@ identifies it, and a symbolic link hid that. Links are now resolved at the time 
 catalog unchanged. Two new files of one command were not compared at all. They are now grouped by their first row, and only a group of
 several is read further: parsing a chunk of every file would serialize a first import with `--on-workers`.
 
+Resolving a stored name at the time of the check refused a link that had been retargeted to a new file. Every import now records the real path.
+Names from earlier releases are still resolved, because their former target is unknown.
+
 ## Removals
 
 The catalog keeps the name and fingerprint of a removed file, and its checksums. A flag in the

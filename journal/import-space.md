@@ -41,3 +41,18 @@ keepalives. A short timeout without keepalives would have ended a `DatasetImport
 
 "Workers report 0" had two causes: the first heartbeat could precede the first measurement, and a new leader counted a
 missing heartbeat as no space. `BuildQueueTest` reproduces each.
+
+## Imports that never ended
+
+`ImportSpaceTest` once hung, because the simulated client retries 503 for ever. Seven new cases failed before these changes.
+
+| Cause | Change |
+|---|---|
+| A generation recorded its chunks only in groups of 256 or at its end. The leader saw it hold nothing, and each repetition wrote everything again | It records them after a failure too, and reserved bytes count towards the 1 MiB |
+| A repetition chose the worker's other copyset, so a chunk had up to five copies | The copyset depends on the import and the chunk index |
+| A generation restarted after any abort by the leader | Only after one for idleness |
+| The next chunk was estimated without checksums, labels and zones | All three count |
+| Repetitions tried the same four or five full workers | Substitutes are random |
+
+The simulated disk also kept the space of a file that a rename replaced, so repetitions filled it faster than a real one.
+An import below 1 MiB, or one whose first label file does not fit, still gets 503 with the disk's error until its client gives up.

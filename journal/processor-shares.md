@@ -65,7 +65,9 @@ The warm-up's segments are so small that `measureBoxes`, `measurePositions` and 
 saturated the core, and left the compiler 1.5 to 5% of it. Blocking compilation did not help alone, because only one caller waits. It stays because the warm-up
 was measured with it. The warm-up now takes 19 s on one shared core.
 
-## What is still missed
+## What was still missed
+
+[rebuild-under-load.md](rebuild-under-load.md) continues from here.
 
 - **Beyond saturation a build gets 2.5% of the slowest workers.** At 300 queries a second, 84 were answered before the build and 53 during it. `scan` took 176 s, `train` 85 and
   `partition` 177, against 17 s together without load. Seven workers were saturated while their searches used 40 to 50%, below the share, so none was demoted: messages, the tunnel and stolen

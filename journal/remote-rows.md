@@ -11,6 +11,8 @@ All figures are extrapolated, for 5 million rows of 64 dimensions per worker and
 | The receiving node | One round for all shards, but relays, quotas and pages would carry bounds instead of hits |
 | **The scanning worker** | The protocol above the worker is unchanged, and a row file that fails in mid-search needs no new request. Every scanning worker calls up to all holders. |
 
+That overloaded the substitutes of lost workers, so the caller now resolves small sets of candidates; see [failover](failover.md).
+
 Probes travel to the rows. A row costs about 12 bytes on the network instead of 256, plus one copy of the probe and the chunk names per
 call. With one candidate per worker this saves nothing; with a batch or a range query it saves most of the bytes.
 

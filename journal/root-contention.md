@@ -29,6 +29,8 @@ keeps exchanging, since no node then receives more than 8 messages per round at 
 I had expected the root's sample to be too large to gather. Capping a batch at 12,288 rows made it at most 26 MB, so the
 choice at the root hardly matters at this size.
 
+Under query load the rounds cost more, so the root now gathers too, on up to 512 workers: see [pass-balancing.md](pass-balancing.md#the-root).
+
 ## Bytes per round
 
 Measured in whole builds: the `statistics` bytes between all nodes, divided by the root's 8 rounds.

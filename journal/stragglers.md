@@ -82,6 +82,36 @@ stragglers,** since it compares a task's age with the median of the whole phase.
 `TaskDispatcherTest` stalls 50 tasks on 50 workers: all 50 got a duplicate without the limit, and at most 10 do with it. The gain in
 a real stall was not measured.
 
+## Not reproduced: a stall of the loopback benchmark
+
+In about one run in four of `benchmarks/rebuild-local 10000000 8`, `shards` took 11.6 s instead of 3.2 s, and the machine was idle
+for 10 s. At `835d8b6` such a run also sent 19% more bytes. The first guess was a deadlock or a lost wake-up in the transport, which
+a hedge then ends. Reading `ReceiveBudget`, `FrameReader`, `FrameWriter`, `Rpc`'s reply permits and the `TRANSFERS` pool showed neither.
+
+At `1bf1ada`, **0 of 30 builds stalled** on seven such clusters, 24 of them with queries. `shards` took 4.8 to 9.0 s. That machine had
+a load average of 33 to 88, which could hide a race. All figures are measured. The traces hold 2,011 shard tasks:
+
+| Step | Pull | Build | Write | Sync | Replicate |
+|---|--:|--:|--:|--:|--:|
+| Median, s | 0.15 | 0.05 | 1.39 | 0.45 | 0.70 |
+| Maximum, s | 0.81 | 0.47 | 2.84 | 2.52 | 2.45 |
+
+The disk that all workers share limits the phase. In the two builds whose device counters I read, it was busy throughout, with 58 to 182
+requests in flight. Eight `dd` processes alone needed 3.8 to 4.5 s for 4.3 GB of direct writes, with no outlier in ten runs.
+The common stacks in thread dumps 6 s into the phase waited for `pwrite`, `pread` or a sync, directly or through a call.
+
+To see what a stalled disk looks like, a preloaded library blocked `fsync` and `fdatasync` for 8 s, from 2.5 s into the phase, without queries:
+
+| Blocked nodes | `shards`, s | Idle, s | Network bytes, GB |
+|---|---|---|---|
+| None | 5.1 | 3.4 | 3.18 |
+| Workers, two builds | 12.3, 12.9 | 10.8, 11.4 | 3.54, 3.64 (+11%, +15%) |
+| Workers and coordinators | 9.8 as reported; the leader was lost meanwhile | 12.1 | 4.00 (+26%) |
+
+All four builds committed the same `tree_digest`. A stalled disk thus produces the duration, the idle time and the extra bytes, which fit
+speculation and replaced replication targets. It is the likely cause, but that is not proven, so no code changed. The trace of a stalled run would decide:
+long `Write` or `Sync` spans on all workers indicate the disk, and long `Pull` spans the transport.
+
 ## Untried
 
 The slowest 2% of the machines are 2.5 to 3 times slower than the median, which is below the hedging threshold. They set

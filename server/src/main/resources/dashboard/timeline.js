@@ -12,7 +12,9 @@ const KIND_COLORS = new Map([
   ['Assign', '#b5d67a'], ['Sort', '#dd8fb8'], ['Write', '#45b5aa'], ['Train', '#4f9f5a'],
   ['Build', '#4479e0'],
 ]);
-const KINDS_OF_PARTITION_TASKS = { Accumulate: 'Train', CountChildren: 'Assign', SortByShard: 'Sort' };
+const KINDS_OF_PARTITION_TASKS = {
+  Accumulate: 'Train', CountChildren: 'Assign', DelegatedCountChildren: 'Assign', SortByShard: 'Sort', DelegatedSortByShard: 'Sort',
+};
 const LABEL_WIDTH = 96;
 const LABEL_HEIGHT = 13;
 const PHASE_HEIGHT = 24;

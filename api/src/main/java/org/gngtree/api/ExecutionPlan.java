@@ -15,7 +15,7 @@ public record ExecutionPlan(
 
     /** Where the upper tree nodes train. See journal/root-contention.md. */
     public enum Training {
-        /** The root exchanges statistics, and the other tree nodes gather their samples. */
+        /** Tree nodes gather their samples, except that the root exchanges statistics on more than 512 workers. */
         AUTOMATIC,
         /**
          * Every partition accumulates in place, and a reduce tree merges each round. No rows move, but the statistics

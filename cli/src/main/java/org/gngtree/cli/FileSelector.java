@@ -26,7 +26,7 @@ final class FileSelector {
         if (id != null) {
             return id;
         }
-        // An import records the absolute path of a local file, and resolves its links under --skip-imported.
+        // An import records the absolute path of a local file. Releases before 0.3.0 did not resolve its links.
         String path = Path.of(String.valueOf(name)).toAbsolutePath().normalize().toString();
         List<String> names = List.of(String.valueOf(name), path, FileNames.resolveLinks(path));
         List<Long> ids = client.listFiles(dataset).stream()

@@ -4,6 +4,10 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.gngtree.api.Release;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ErrorMessages;
@@ -51,22 +55,14 @@ public final class Main {
     static int runCommand(String[] arguments, PrintWriter out, PrintWriter err) {
         Console console = new Console(out, err, Boolean.getBoolean("gngtree.terminal"));
         Main main = new Main(console);
-        CommandLine commandLine = new CommandLine(main)
-                .addSubcommand(new DemoCommand(console))
-                .addSubcommand(new ClusterCommands(console))
-                .addSubcommand(new CommandLine(new DatasetCommands(console)).addSubcommand(new ImportCommand(console)))
-                .addSubcommand(new OpenImportCommands(console))
-                .addSubcommand(new BuildCommands(console))
-                .addSubcommand(new ScheduleCommands(console))
-                .addSubcommand(new QueryCommand.Search(console))
-                .addSubcommand(new QueryCommand.Scan(console))
-                .addSubcommand(new VerifyCommand(console))
-                .addSubcommand(new NodeCommands(console))
-                .addSubcommand(new LocalCommands(console))
-                .addSubcommand(new GenerateCommand(console))
-                .addSubcommand(new InitCommand(console))
-                .addSubcommand(new ServerCommand.Coordinator(console))
-                .addSubcommand(new ServerCommand.Worker())
+        CommandLine commandLine = new CommandLine(main);
+        Map<String, Supplier<Object>> factories = createCommandFactories(console);
+        // Reading the annotations of all commands would dominate the start-up.
+        if (arguments.length > 0 && factories.containsKey(arguments[0])) {
+            factories.keySet().retainAll(List.of(arguments[0]));
+        }
+        factories.values().forEach(factory -> commandLine.addSubcommand(factory.get()));
+        commandLine
                 .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
@@ -80,6 +76,29 @@ public final class Main {
         } catch (OutOfMemoryError error) {
             return main.reportFailure(error, err);
         }
+    }
+
+    /** Returns a factory for each command name, in the order of the help text. */
+    private static Map<String, Supplier<Object>> createCommandFactories(Console console) {
+        Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
+        factories.put("demo", () -> new DemoCommand(console));
+        factories.put("cluster", () -> new ClusterCommands(console));
+        factories.put(
+                "dataset",
+                () -> new CommandLine(new DatasetCommands(console)).addSubcommand(new ImportCommand(console)));
+        factories.put("import", () -> new OpenImportCommands(console));
+        factories.put("build", () -> new BuildCommands(console));
+        factories.put("schedule", () -> new ScheduleCommands(console));
+        factories.put("query", () -> new QueryCommand.Search(console));
+        factories.put("scan", () -> new QueryCommand.Scan(console));
+        factories.put("verify", () -> new VerifyCommand(console));
+        factories.put("node", () -> new NodeCommands(console));
+        factories.put("local", () -> new LocalCommands(console));
+        factories.put("generate", () -> new GenerateCommand(console));
+        factories.put("init", () -> new InitCommand(console));
+        factories.put("coordinator", () -> new ServerCommand.Coordinator(console));
+        factories.put("worker", ServerCommand.Worker::new);
+        return factories;
     }
 
     @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print the result as one JSON object.")

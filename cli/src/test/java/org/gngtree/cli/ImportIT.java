@@ -437,19 +437,21 @@ class ImportIT {
         return importRows("uploaded", file, "--label-column=name", "--skip-imported");
     }
 
-    @Test
-    void skipImportedRemembersTheTargetOfALink() throws IOException {
-        Path first = writeCutFile("retargeted-1.csv", 600, 2);
-        Path link = Files.createSymbolicLink(shared.resolve("retargeted-link.csv"), first);
-        assertThat(importRows("retargeted", link, "--skip-imported")).isEqualTo(600);
-        writeCutFile("retargeted-1.csv", 1000, 0);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipImportedRemembersTheTargetOfALink(boolean firstImportSkips) throws IOException {
+        String dataset = "retargeted-" + firstImportSkips;
+        Path first = writeCutFile(dataset + "-1.csv", 600, 2);
+        Path link = Files.createSymbolicLink(shared.resolve(dataset + "-link.csv"), first);
+        assertThat(importRows(dataset, link, "--skip-imported=" + firstImportSkips))
+                .isEqualTo(600);
+        writeCutFile(dataset + "-1.csv", 1000, 0);
         Files.delete(link);
-        Files.createSymbolicLink(link, Files.writeString(shared.resolve("retargeted-2.csv"), "7.5,8.5\n"));
+        Files.createSymbolicLink(link, Files.writeString(shared.resolve(dataset + "-2.csv"), "7.5,8.5\n"));
 
-        runApiCommand("dataset", "import", "retargeted", first, "--skip-imported")
-                .assertFailure("same path");
-        assertThat(importRows("retargeted", link, "--skip-imported")).isEqualTo(601);
-        runApiCommand("dataset", "remove-file", "retargeted", "--file", link).assertSuccess();
+        runApiCommand("dataset", "import", dataset, first, "--skip-imported").assertFailure("same path");
+        assertThat(importRows(dataset, link, "--skip-imported")).isEqualTo(601);
+        runApiCommand("dataset", "remove-file", dataset, "--file", link).assertSuccess();
     }
 
     private static Path generateFile(Path file, int rowCount, Object... options) {

@@ -81,6 +81,18 @@ class LauncherIT {
         assertThat(result.out() + result.err()).doesNotContain("jhdf");
     }
 
+    /** The heap size also limits direct memory, from which every thread takes buffers for three files. */
+    @Test
+    void buildsWithManyThreadsOnASmallHeap() throws Exception {
+        Launcher launcher = Launcher.create(directory).withVariable("GNGTREE_JAVA_OPTIONS", "-Xmx128m");
+        launcher.runCommand("generate", "rows.fbin", "--count", 200_000).assertSuccess();
+
+        CommandResult result =
+                launcher.runCommand("local", "build", "rows.fbin", "--output", "index", "--threads", 48, "--json");
+
+        assertThat(result.assertSuccess().parseJson().get("row_count").asLong()).isEqualTo(200_000);
+    }
+
     @Test
     void passesExtraJavaOptions() throws Exception {
         CommandResult result = Launcher.create(directory)

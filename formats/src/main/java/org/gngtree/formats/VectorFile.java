@@ -57,6 +57,9 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
     private static void checkFinite(String location, RowBatch batch, long firstRow, int rowCount)
             throws InvalidVectorFileException {
         int dimension = batch.dimension();
+        if (areFinite(batch.values(), batch.offset(), batch.offset() + rowCount * dimension)) {
+            return;
+        }
         for (int index = 0; index < rowCount * dimension; index++) {
             float value = batch.values()[batch.offset() + index];
             if (!Float.isFinite(value)) {
@@ -67,6 +70,15 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
                                 + " (both count from 0); every value must be a finite float32");
             }
         }
+    }
+
+    /** The loop has no branch, so the JIT compiler vectorizes it. Only the largest exponent carries into the sign bit. */
+    private static boolean areFinite(float[] values, int start, int end) {
+        int bits = 0;
+        for (int index = start; index < end; index++) {
+            bits |= (Float.floatToRawIntBits(values[index]) & Integer.MAX_VALUE) + (1 << (Float.PRECISION - 1));
+        }
+        return bits >= 0;
     }
 
     /** Opens the file at row 0. */

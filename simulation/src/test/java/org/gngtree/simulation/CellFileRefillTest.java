@@ -2,14 +2,20 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +39,59 @@ class CellFileRefillTest {
         checkRefill(() -> {
             requireBoxAnswers();
             listLiveFiles(BlobKind.CELLS).values().forEach(file -> file.invertByte(file.getSize() - 1));
+        });
+    }
+
+    @Test
+    void filesWithADiskErrorUnderTheirMappingAreBypassedAndReplaced() {
+        List<SimulatedFile> failedFiles = new ArrayList<>();
+
+        checkRefill(() -> {
+            requireBoxAnswers();
+            failedFiles.addAll(listLiveFiles(BlobKind.CELLS).values());
+            failedFiles.forEach(SimulatedFile::failMappedReads);
+        });
+
+        assertThat(listLiveFiles(BlobKind.CELLS).values()).doesNotContainAnyElementsOf(failedFiles);
+    }
+
+    @Test
+    void fileThatFailsRepeatedlyIsRefilledWithBackoff() {
+        scripted.runScenario(() -> {
+            buildVersion();
+            String name = BlobNames.getSiblingName(scenario.getIndexBlob(0).name(), BlobKind.CELLS);
+            Set<SimulatedFile> failedFiles = new HashSet<>();
+            long endNanos = scripted.cluster.getLoop().getNowNanos()
+                    + Duration.ofSeconds(25).toNanos();
+
+            while (scripted.cluster.getLoop().getNowNanos() < endNanos) {
+                SimulatedFile file =
+                        Objects.requireNonNull(listLiveFiles(BlobKind.CELLS).get(name));
+                file.failMappedReads();
+                failedFiles.add(file);
+                requireBoxAnswers();
+                scripted.client.sleep(Duration.ofSeconds(1));
+            }
+
+            assertThat(failedFiles).hasSizeBetween(3, 5);
+        });
+    }
+
+    /** The builder's peers suspect it after their failed calls, but it returns before its heartbeat times out. */
+    @Test
+    void briefOutageOfTheBuilderStartsNoDecoding() {
+        scripted.runScenario(() -> {
+            buildVersion();
+            List<SimulatedNode> holders = scripted.listHolders(scenario.getIndexBlob(0));
+
+            holders.getFirst().getMachine().killProcess();
+            scenario.requireAnswer(holders.get(1), scripted.queries.createFullQuery());
+            scripted.cluster.startNode(holders.getFirst());
+            scripted.client.sleep(Duration.ofSeconds(10));
+
+            assertThat(holders.get(1).getMachine().getDisk().getFiles())
+                    .doesNotContainKey(
+                            BlobNames.getSiblingName(scenario.getIndexBlob(0).name(), BlobKind.CELLS));
         });
     }
 

@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
@@ -16,8 +18,11 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.OpenImport;
 import org.gngtree.simulation.cluster.Client;
+import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports into five workers with 6 MB of usable space each, which hold 10 MB with three replicas. A row takes 1 kB. */
 class ImportSpaceTest {
@@ -25,8 +30,8 @@ class ImportSpaceTest {
     private static final int CHUNK_ROW_COUNT = 500;
     private static final byte[] CHUNK = new byte[CHUNK_ROW_COUNT * DIMENSION * Float.BYTES];
 
-    private final ScriptedCluster scripted = new ScriptedCluster();
-    private final Client client = scripted.client;
+    private ScriptedCluster scripted = new ScriptedCluster();
+    private Client client = scripted.client;
 
     @Test
     void importThatDoesNotFitIsRefusedBeforeItsFirstChunk() {
@@ -148,16 +153,134 @@ class ImportSpaceTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500_000, 1_039_000, 2_500_000})
+    void generationThatLosesItsSpaceIsAbortedAndNotRestarted(int usableBytes) {
+        runScenario(() -> {
+            // The leader admits the import on the reports from before this change.
+            setUsableBytes(_ -> true, usableBytes);
+            assertRefused(() -> generateRows("generated", 6000), ErrorCode.CONFLICT, "ran out of disk space");
+
+            setUsableBytes(_ -> true, 6_000_000);
+            client.sleep(Duration.ofSeconds(10));
+            assertRefused(() -> generateRows("generated", 6000), ErrorCode.CONFLICT, "ran out of disk space");
+            assertThat(listFileNames("generated")).isEmpty();
+            assertThat(generateRows("other", 6000).rowCount()).isEqualTo(6000);
+        });
+    }
+
+    @Test
+    void generationThatIsAbortedDuringAPauseOfItsNodeStartsAgain() {
+        runScenario(() -> {
+            SimulatedNode receiver = scripted.cluster.getNode("worker-0");
+            CompletableFuture<Void> generation = client.startTask(() -> {
+                try {
+                    client.callNode(receiver, api -> api.generateDataset("generated", createGeneration(3000), "key"));
+                } catch (ApiException error) {
+                    assertThat(error.getCode().isRetryable())
+                            .as(error.getMessage())
+                            .isTrue();
+                }
+            });
+            while (listFileNames("generated").isEmpty()) {
+                client.sleep(Duration.ofMillis(1));
+            }
+            receiver.getMachine().getProcess().pauseProcess();
+            client.sleep(Duration.ofSeconds(130));
+            receiver.getMachine().getProcess().resumeProcess();
+            generation.join();
+
+            assertThat(generateRows("generated", 3000).rowCount()).isEqualTo(3000);
+        });
+    }
+
+    @Test
+    void overlappingRepetitionsOfAGenerationStoreNoSurplusReplicas() {
+        runScenario(() -> {
+            setUsableBytes(_ -> true, 100_000_000);
+            IntStream.range(0, 3)
+                    .mapToObj(_ -> client.startTask(() -> generateRows("generated", 5000)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(listFileNames("generated")).hasSize(5 * 3);
+        });
+    }
+
+    @Test
+    void importIsAbortedIfOnlyOneZoneHasSpace() {
+        createCluster(6, 2);
+        runScenario(() -> {
+            long importId = beginImport("zoned", 3000, true).id();
+            uploadChunks(importId, 3);
+            setUsableBytes(index -> index % 2 == 0, 0);
+            assertRefused(() -> uploadChunks(importId, 6), ErrorCode.CONFLICT, "ran out of disk space");
+        });
+    }
+
+    @Test
+    void importIsAbortedIfItsRowsFitButNotItsLabels() {
+        runScenario(() -> {
+            long importId = client.callWithRetries(
+                            "begin", api -> api.beginImport("labelled", new ImportRequest(1, 60_000), "key"))
+                    .id();
+            List<String> labels =
+                    IntStream.range(0, 2000).mapToObj("%01000d"::formatted).toList();
+            assertRefused(
+                    () -> IntStream.range(0, 30)
+                            .forEach(index ->
+                                    client.runWithRetries("labels", api -> api.uploadLabels(importId, index, labels))),
+                    ErrorCode.CONFLICT,
+                    "ran out of disk space");
+        });
+    }
+
+    @Test
+    void importsFindTheFewWorkersThatHaveSpace() {
+        createCluster(12, 1);
+        runScenario(() -> {
+            setUsableBytes(index -> index < 7 || index > 9, 0);
+            long importId = beginImport("uploaded", 2000, true).id();
+            uploadChunks(importId, 4);
+            assertThat(client.callWithRetries("commit", api -> api.commitImport(importId, 4))
+                            .rowCount())
+                    .isEqualTo(2000);
+            assertThat(generateRows("generated", 1000).rowCount()).isEqualTo(1000);
+        });
+    }
+
+    private void createCluster(int workerCount, int zoneCount) {
+        scripted = new ScriptedCluster(workerCount, zoneCount);
+        client = scripted.client;
+    }
+
     private void runScenario(Runnable scenario) {
         scripted.runScenario(() -> {
             scripted.importer.uploadFiles(10, false);
-            long reservedBytes = scripted.cluster.getShape().settings().maxSubtreeBytes();
-            scripted.cluster
-                    .listNodes(SimulatedNode::isWorker)
-                    .forEach(worker -> worker.getMachine().getDisk().fillSpace(reservedBytes + 6_000_000));
+            setUsableBytes(_ -> true, 6_000_000);
             client.sleep(Duration.ofSeconds(3));
-            scenario.run();
+            scripted.convergence.runWithDeadline("requests-end", scenario);
         });
+    }
+
+    private void setUsableBytes(IntPredicate workerIndexFilter, long usableBytes) {
+        ClusterShape shape = scripted.cluster.getShape();
+        IntStream.range(0, shape.workerCount())
+                .filter(workerIndexFilter)
+                .mapToObj(index ->
+                        scripted.cluster.getNode("worker-" + index).getMachine().getDisk())
+                .forEach(disk -> disk.fillSpace(shape.settings().maxSubtreeBytes() + usableBytes));
+    }
+
+    /** Returns one element for each copy of a file of the imports into {@code dataset}. */
+    private List<String> listFileNames(String dataset) {
+        List<String> prefixes = scripted.cluster.getCommittedCatalog().imports().values().stream()
+                .filter(owner -> owner.dataset().equals(dataset))
+                .map(owner -> owner.id() + "-")
+                .toList();
+        return scripted.cluster.getNodes().stream()
+                .flatMap(node -> node.getMachine().getDisk().getFiles().keySet().stream())
+                .filter(name -> prefixes.stream().anyMatch(name::startsWith))
+                .toList();
     }
 
     private ImportSession beginImport(String dataset, long rowCount, boolean isResumable) {

@@ -84,6 +84,23 @@ class LostChunkTest {
     }
 
     @Test
+    void restoredChunkSurvivesADrainAndARestartDirectlyAfterVerification() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            Blob chunk = scripted.findFirstChunk();
+            SimulatedNode builder = getBuilder(findShardOfFirstChunk());
+            corruptReplicas(chunk);
+            assertThat(verifyVersion().valid()).isFalse();
+            startDrain(builder);
+            scripted.listHolders(chunk).forEach(this::restartNode);
+
+            scripted.convergence.awaitDrain(builder.getName());
+            scripted.client.sleep(COLLECTION_DURATION);
+
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
     void drainingBuilderAnswersUntilTheChunkIsRestored() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             SimulatedNode builder = getBuilder(findShardOfFirstChunk());

@@ -16,6 +16,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryBatchRequest;
+import org.gngtree.api.QueryPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildCommands;
@@ -25,6 +26,7 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedFile;
+import org.gngtree.simulation.runtime.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +103,26 @@ class RemoteRowsTest {
         });
     }
 
+    /** The receiving node still suspects the builder, so it first calls a replica without the row file. */
+    @ParameterizedTest
+    @EnumSource(names = {"DIRECT", "RELAY"})
+    void suspectedBuilderAnswersIfAChunkIsLost(QueryPlan.FanOut fanOut) {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            SimulatedNode receiver = cluster.getNode("coordinator-0");
+            QueryPlan plan = new QueryPlan(fanOut, null);
+            Set<String> builder = Set.of(scenario.getIndexBlob(0).replicas().getFirst());
+            Runnable recovery = cluster.getNetwork().addDegradation(new SimulatedNetwork.Degradation(builder, 1, 0));
+            scenario.requireAnswer(receiver, scripted.queries.createFullQuery().withPlan(plan));
+            recovery.run();
+            scenario.destroyFile(scripted.findFirstChunk().name());
+
+            scenario.requireAnswer(
+                    receiver, scripted.queries.createFullRadiusQuery().withPlan(plan));
+
+            assertThat(scenario.takeCallCount("query.search-without-deferral")).isPositive();
+        });
+    }
+
     /** The first replica of some shards is among the dead workers, which must not hide the cause. */
     @Test
     void errorNamesTheChunkIfWorkersAreDownToo() {
@@ -170,27 +192,27 @@ class RemoteRowsTest {
         });
     }
 
-    /** The workers reach the receiving coordinator, but not each other. */
+    /** The workers reach the receiving coordinator, but not each other. The batch has more candidates than they may defer. */
     @Test
-    void deadlineEndsAQueryThatWaitsForRows() {
-        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
-            Runnable recovery = cluster.getNetwork()
-                    .addPartition((source, target) -> cluster.getNode(source).isWorker()
-                            && cluster.getNode(target).isWorker());
-            QueryRequest request = scripted.queries.createFullRadiusQuery().withTimeout(0.5);
+    void deadlineEndsAQueryWhoseWorkersWaitForRows() {
+        scenario.runChecks(
+                ExecutionPlan.RowFiles.NONE,
+                () -> checkDeadline(
+                        40,
+                        (source, target) -> cluster.getNode(source).isWorker()
+                                && cluster.getNode(target).isWorker()));
+    }
 
-            assertThatThrownBy(() -> scripted.client.callNode(
-                            cluster.getNode("coordinator-0"), api -> api.runQuery(scripted.dataset.getName(), request)))
-                    .isInstanceOfSatisfying(
-                            ApiException.class,
-                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED));
-
-            scripted.client.sleep(Duration.ofMillis(100));
-            assertThat(scenario.takeCallCount("rows.measure")).isPositive();
-            scripted.client.sleep(Duration.ofSeconds(10));
-            assertThat(scenario.takeCallCount("rows.measure")).isZero();
-            recovery.run();
-        });
+    /** The receiving coordinator loses the workers when it first asks for rows. */
+    @Test
+    void deadlineEndsAQueryWhoseReceiverWaitsForRows() {
+        scenario.runChecks(
+                ExecutionPlan.RowFiles.NONE,
+                () -> checkDeadline(
+                        1,
+                        (source, target) -> scenario.getCallCount("rows.measure") > 0
+                                && source.equals("coordinator-0")
+                                && cluster.getNode(target).isWorker()));
     }
 
     @Test
@@ -229,6 +251,25 @@ class RemoteRowsTest {
         long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.NONE);
         publication.join();
         return buildId;
+    }
+
+    private void checkDeadline(int queryCount, SimulatedNetwork.Partition partition) {
+        Runnable recovery = cluster.getNetwork().addPartition(partition);
+        QueryBatchRequest request = new QueryBatchRequest(
+                Collections.nCopies(queryCount, scripted.queries.createFullRadiusQuery()), null, null, 0.5);
+
+        assertThatThrownBy(() -> scripted.client.callNode(
+                        cluster.getNode("coordinator-0"),
+                        api -> api.runQueryBatch(scripted.dataset.getName(), request)))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED));
+
+        scripted.client.sleep(Duration.ofMillis(100));
+        assertThat(scenario.takeCallCount("rows.measure")).isPositive();
+        scripted.client.sleep(Duration.ofSeconds(10));
+        assertThat(scenario.takeCallCount("rows.measure")).isZero();
+        recovery.run();
     }
 
     private void queryDuringOutage(List<SimulatedNode> victims, boolean hasHeartbeatTimedOut) {

@@ -32,7 +32,7 @@ import org.gngtree.simulation.runtime.Machine;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.jspecify.annotations.Nullable;
 
-/** Six workers in three zones, a version with many shards and chunks, and a count of the calls between nodes. */
+/** Workers in three zones, six by default, a version with many shards and chunks, and a count of the calls between nodes. */
 final class RowFileScenario {
     static final int ROW_COUNT = 3000;
     static final Duration REFILL_TIMEOUT = Duration.ofSeconds(45);
@@ -48,7 +48,11 @@ final class RowFileScenario {
     }
 
     RowFileScenario(int dimension) {
-        scripted = new ScriptedCluster(this::startNode, createShape(), dimension);
+        this(dimension, 6);
+    }
+
+    RowFileScenario(int dimension, int workerCount) {
+        scripted = new ScriptedCluster(this::startNode, createShape(workerCount), dimension);
         cluster = scripted.cluster;
         cluster.addListener(new ClusterListener() {
             @Override
@@ -104,6 +108,10 @@ final class RowFileScenario {
 
     void destroyFile(String name) {
         cluster.getNodes().forEach(node -> node.getMachine().getDisk().destroyFile(name));
+    }
+
+    int getCallCount(String method) {
+        return callCounts.getOrDefault(method, 0);
     }
 
     /** Returns the number of calls of {@code method} since it was last taken. */
@@ -167,10 +175,10 @@ final class RowFileScenario {
         return node.getApi();
     }
 
-    private static ClusterShape createShape() {
+    private static ClusterShape createShape(int workerCount) {
         ClusterSettings settings = new ClusterSettings(
                 List.of("coordinator-0", "coordinator-1", "coordinator-2"),
-                6,
+                workerCount,
                 1L << 30,
                 64 << 10,
                 8 << 10,
@@ -178,6 +186,6 @@ final class RowFileScenario {
                 8,
                 Duration.ofMinutes(5),
                 Duration.ofHours(6));
-        return new ClusterShape(3, 6, 3, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        return new ClusterShape(3, workerCount, 3, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
     }
 }

@@ -35,14 +35,18 @@ final class ScriptedCluster {
     final Importer importer;
     final QueryClient queries;
 
-    private final EventLoop loop = new EventLoop(1, null);
+    private final EventLoop loop;
 
     ScriptedCluster() {
         this(NodeFactory.PRODUCTION);
     }
 
     ScriptedCluster(NodeFactory nodeFactory) {
-        this(nodeFactory, createDefaultShape());
+        this(nodeFactory, createShape(5, 1));
+    }
+
+    ScriptedCluster(int workerCount, int zoneCount) {
+        this(NodeFactory.PRODUCTION, createShape(workerCount, zoneCount));
     }
 
     ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape) {
@@ -50,6 +54,11 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(NodeFactory nodeFactory, ClusterShape shape, int dimension) {
+        this(new EventLoop(1, null), nodeFactory, shape, dimension);
+    }
+
+    ScriptedCluster(EventLoop loop, NodeFactory nodeFactory, ClusterShape shape, int dimension) {
+        this.loop = loop;
         cluster = new SimulatedCluster(loop, shape, nodeFactory);
         FileMonitor fileMonitor = new FileMonitor(cluster);
         cluster.addListener(fileMonitor);
@@ -62,11 +71,12 @@ final class ScriptedCluster {
         queries = new QueryClient(cluster, dataset);
     }
 
-    private static ClusterShape createDefaultShape() {
+    private static ClusterShape createShape(int workerCount, int zoneCount) {
         ClusterSettings settings = ClusterSettings.createDefault(
-                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), 5, 1L << 30)
+                        List.of("coordinator-0", "coordinator-1", "coordinator-2"), workerCount, 1L << 30)
                 .withMaintenance(Duration.ofSeconds(60), Duration.ofSeconds(60));
-        return new ClusterShape(3, 5, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
+        return new ClusterShape(
+                3, workerCount, zoneCount, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings);
     }
 
     Blob findFirstChunk() {

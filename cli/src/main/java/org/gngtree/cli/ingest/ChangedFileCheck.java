@@ -2,15 +2,13 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.gngtree.api.FileIdentity;
-import org.gngtree.core.data.RowBlock;
-import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.formats.VectorFile;
 
 /**
@@ -43,7 +41,7 @@ final class ChangedFileCheck {
     }
 
     /** {@code file} must differ from every file of the dataset. */
-    void checkFile(VectorFile file) throws IOException {
+    void checkIdentity(VectorFile file) throws IOException {
         FileIdentity sameContent = filesByContent.get(fingerprints.getContentPrefix(file.input()));
         if (sameContent != null) {
             throw createError(file, sameContent, "has the same bytes and was read with other options");
@@ -57,27 +55,22 @@ final class ChangedFileCheck {
         if (sameTarget != null) {
             throw createError(file, sameTarget, "has the same path once symbolic links are resolved");
         }
-        checkFirstRows(file);
+    }
+
+    /** Returns the number of rows that {@link #checkFirstRows} needs, and at least 1. */
+    int countComparedRows(VectorFile file) {
+        return Math.toIntExact(Objects.requireNonNullElse(filesByFirstChunkRowCount.floorKey(file.rowCount()), 1L));
     }
 
     /** Row checksums are sums, so one read of at most a chunk serves all lengths. */
-    private void checkFirstRows(VectorFile file) throws IOException {
+    void checkFirstRows(VectorFile file, RowRange rows) throws IOException {
         NavigableMap<Long, List<FileIdentity>> candidates = filesByFirstChunkRowCount.headMap(file.rowCount(), true);
-        if (candidates.isEmpty()) {
-            return;
-        }
-        int dimension = file.dimension();
-        float[] values = new float[Math.toIntExact(candidates.lastKey() * dimension)];
-        List<String> labels;
-        try (VectorFile.RowCursor cursor = file.openCursor()) {
-            labels = cursor.readRows(0, candidates.lastKey().intValue(), values, 0);
-        }
+        List<String> labels = rows.labels();
         long checksum = 0;
         int firstRow = 0;
         for (Map.Entry<Long, List<FileIdentity>> entry : candidates.entrySet()) {
             int endRow = entry.getKey().intValue();
-            checksum += RowChecksum.sumRows(RowBlock.wrap(
-                    dimension, firstRow, Arrays.copyOfRange(values, firstRow * dimension, endRow * dimension)));
+            checksum += rows.sumRows(firstRow, endRow);
             List<String> firstLabels = labels.isEmpty() ? labels : labels.subList(0, endRow);
             for (FileIdentity known : entry.getValue()) {
                 if (KnownFiles.matchesChunk(known.chunks().getFirst(), checksum, firstLabels)) {

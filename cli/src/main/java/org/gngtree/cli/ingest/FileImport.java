@@ -86,15 +86,25 @@ public final class FileImport {
             result = new Result(existing.get(), null);
         } else {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
-            ChangedFileCheck check = new ChangedFileCheck(settings.dataset(), identities, fingerprints);
-            for (VectorFile file : files.getFiles()) {
-                check.checkFile(file);
-            }
-            PartialCopyCheck.checkFiles(files.getFiles());
+            checkNewFiles(files.getFiles(), new ChangedFileCheck(settings.dataset(), identities, fingerprints));
             result = appendFiles(files, fingerprints);
         }
         selection.getMessages().forEach(console::printMessage);
         return result;
+    }
+
+    private static void checkNewFiles(List<VectorFile> files, ChangedFileCheck changeCheck) throws IOException {
+        PartialCopyCheck copyCheck = new PartialCopyCheck();
+        for (VectorFile file : files) {
+            changeCheck.checkIdentity(file);
+            RowRange firstRows;
+            try (VectorFile.RowCursor cursor = file.openCursor()) {
+                firstRows = RowRange.readRows(cursor, 0, changeCheck.countComparedRows(file), file.dimension());
+            }
+            changeCheck.checkFirstRows(file, firstRows);
+            copyCheck.addFile(file, firstRows);
+        }
+        copyCheck.checkFiles();
     }
 
     private static void checkFileCount(int fileCount) {
@@ -147,9 +157,7 @@ public final class FileImport {
         Map<String, String> fingerprints = new LinkedHashMap<>();
         for (InputFile input : inputs) {
             // A link may have another target by the time that a later version of the file is compared with this name.
-            String location = settings.skipsImported()
-                    ? FileNames.resolveLinks(input.getAbsoluteLocation())
-                    : input.getAbsoluteLocation();
+            String location = FileNames.resolveLinks(input.getAbsoluteLocation());
             String name = location;
             for (int copyNumber = 2; fingerprints.containsKey(name); copyNumber++) {
                 name = location + " (" + copyNumber + ")";

@@ -2,33 +2,29 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.gngtree.core.data.RowBlock;
+import java.util.stream.IntStream;
 import org.gngtree.core.shard.LabelChecksum;
-import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.formats.VectorFile;
 
 /** Refuses two new files of one command if one starts with the rows and labels of the other. See journal/file-identity.md. */
 final class PartialCopyCheck {
     private static final int BATCH_ROW_COUNT = 1024;
 
-    private PartialCopyCheck() {}
+    private final Map<Long, List<VectorFile>> filesByFirstRow = new LinkedHashMap<>();
 
-    /** Reads the first row of each file, and then only the files that share it with another. */
-    static void checkFiles(List<VectorFile> files) throws IOException {
-        Map<Long, List<VectorFile>> filesByFirstRow = new LinkedHashMap<>();
-        for (VectorFile file : files) {
-            try (VectorFile.RowCursor cursor = file.openCursor()) {
-                filesByFirstRow
-                        .computeIfAbsent(hashRows(cursor, 0, 1, file.dimension())[0], _ -> new ArrayList<>())
-                        .add(file);
-            }
-        }
+    void addFile(VectorFile file, RowRange firstRows) {
+        filesByFirstRow
+                .computeIfAbsent(hashRow(firstRows, 0), _ -> new ArrayList<>())
+                .add(file);
+    }
+
+    /** Reads only the files that share their first row with another. */
+    void checkFiles() throws IOException {
         for (List<VectorFile> group : filesByFirstRow.values()) {
             if (group.size() > 1) {
                 group.sort(Comparator.comparingLong(VectorFile::rowCount));
@@ -76,16 +72,17 @@ final class PartialCopyCheck {
 
     private static long[] hashRows(VectorFile.RowCursor cursor, long firstRow, int rowCount, int dimension)
             throws IOException {
-        float[] values = new float[rowCount * dimension];
-        List<String> labels = cursor.readRows(firstRow, rowCount, values, 0);
-        long[] hashes = new long[rowCount];
-        for (int index = 0; index < rowCount; index++) {
-            long row = firstRow + index;
-            float[] vector = Arrays.copyOfRange(values, index * dimension, (index + 1) * dimension);
-            // The odd factor makes a sum of these hashes depend on the order of the labels.
-            hashes[index] = RowChecksum.sumRows(RowBlock.wrap(dimension, row, vector))
-                    + (labels.isEmpty() ? 0 : LabelChecksum.hashLabels(List.of(labels.get(index))) * (2 * row + 1));
-        }
-        return hashes;
+        RowRange rows = RowRange.readRows(cursor, firstRow, rowCount, dimension);
+        return IntStream.range(0, rowCount)
+                .mapToLong(index -> hashRow(rows, index))
+                .toArray();
+    }
+
+    private static long hashRow(RowRange rows, int index) {
+        long labelHash = rows.labels().isEmpty()
+                ? 0
+                : LabelChecksum.hashLabels(List.of(rows.labels().get(index)));
+        // The odd factor makes a sum of these hashes depend on the order of the labels.
+        return rows.sumRows(index, index + 1) + labelHash * (2 * (rows.firstRow() + index) + 1);
     }
 }

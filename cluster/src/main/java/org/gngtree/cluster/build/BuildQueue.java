@@ -95,7 +95,7 @@ public final class BuildQueue {
             startBuild(build);
         }
         Catalog catalog = leadership.getCatalog();
-        BuildJob job = new BuildJob(catalog.getBuildKey(build.id()), catalog.revision(), false, node.getName());
+        BuildJob job = BuildJob.fromCatalog(catalog, build.id(), false, node.getName());
         services.workspaces.useWorkspace(job, workspace -> {
             ProgressReporter progress = new ProgressReporter(node, leadership, services.recorder, build);
             AtomicBoolean isRunning = new AtomicBoolean(true);

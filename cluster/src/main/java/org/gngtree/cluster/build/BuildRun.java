@@ -105,7 +105,8 @@ final class BuildRun {
         TaskDispatcher<ShardResult> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ !services.shuffle.fixesBuilders(workspace),
-                (worker, index) -> services.shardBuilder.requestShard(worker, job, tree, plan, index, null),
+                (worker, index) -> services.shardBuilder.requestShard(
+                        worker, workspace.getOwners().attachMoves(job), tree, plan, index, null),
                 (index, result) -> {
                     shards.addShard(index, result);
                     reportShardProgress(plan);

@@ -56,7 +56,7 @@ public final class ShardRebuilder {
     private void rebuildShard(Catalog catalog, Blob blob, String worker) {
         LOG.warn("Shard {} has no intact replica; rebuilding it on {}", blob.name(), worker);
         long buildId = BlobNames.getOwnerId(blob.name());
-        BuildJob job = new BuildJob(catalog.getBuildKey(buildId), catalog.revision(), true, services.node.getName());
+        BuildJob job = BuildJob.fromCatalog(catalog, buildId, true, services.node.getName());
         services.workspaces.useWorkspace(job, workspace -> {
             Manifest manifest = services.manifests.getManifest(catalog, buildId).manifest();
             workspace.getValues().publishPlan(manifest.getUpperTree(), manifest.getPlan());

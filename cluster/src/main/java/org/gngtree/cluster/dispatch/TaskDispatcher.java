@@ -286,8 +286,10 @@ public final class TaskDispatcher<R> {
         queues.orphanQueue(worker.name);
         task.failureCount++;
         if (--task.runningAttemptCount == 0 && runningTasks.remove(task)) {
+            // Further attempts on the same few workers would only delay the report of the cause.
             if (task.failureCount
-                    >= Math.min(MAX_FAILURE_COUNT, queues.getWorkers().size())) {
+                            >= Math.min(MAX_FAILURE_COUNT, queues.getWorkers().size())
+                    || task.triedWorkers.containsAll(queues.getAvailableWorkers())) {
                 throw error;
             }
             queues.requeueTask(task);

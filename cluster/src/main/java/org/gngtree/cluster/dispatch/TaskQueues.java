@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskQueues {
     /** A worker takes others' tasks only up to this multiple of the mean weight, which bounds the imbalance of disks and queries. */
-    private static final double MAX_WEIGHT_RATIO = 1.19;
+    private static final double MAX_WEIGHT_RATIO = 1.3;
 
     private final boolean allowsStealing;
     private final Map<String, WorkerState> workers = new TreeMap<>();

@@ -31,7 +31,12 @@ final class ChunkWriter {
     }
 
     StoredChunk storeChunk(Target target, Supplier<float[]> rows) {
-        return target.describeChunk(replicator.replicateLocalBlob(writeLocalFile(target, rows)));
+        return replicateChunk(target, writeLocalFile(target, rows));
+    }
+
+    StoredChunk replicateChunk(Target target, Blob localFile) {
+        return target.describeChunk(
+                replicator.replicateLocalBlob(localFile, ChunkWorkers.getCopysetNumber(node, target)));
     }
 
     /** Stores the chunk durably on this worker alone. */

@@ -66,10 +66,20 @@ public final class DatasetGenerator {
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, String key) {
         SyntheticRows rows = validateGeneration(request);
         Import opened = openImport(dataset, rows, key);
-        if (opened.abortReason() != null) {
-            // The leader has aborted an earlier attempt. All repetitions derive the same key for the next one.
+        try {
+            return completeImport(dataset, rows, key, opened);
+        } catch (ApiException error) {
+            if (error.getCode() != ErrorCode.CONFLICT
+                    || !ImportSupervisor.wasAbandoned(catalogClient.readLatest().requireImport(opened.id()))) {
+                // Any other abort is final, because a new attempt would fill the disks again.
+                throw error;
+            }
+            // All repetitions derive the same key for the next attempt.
             return generateDataset(dataset, request, "generation-after-" + opened.id());
         }
+    }
+
+    private DatasetStatus completeImport(String dataset, SyntheticRows rows, String key, Import opened) {
         int chunkRowCount = opened.maxChunkRowCount();
         int chunkCount = (int) Math.ceilDiv(rows.rowCount(), chunkRowCount);
         if (opened.state() == Import.State.OPEN) {
@@ -116,7 +126,8 @@ public final class DatasetGenerator {
                     long firstRow = (long) index * opened.maxChunkRowCount();
                     int rowCount = (int) Math.min(opened.maxChunkRowCount(), rows.rowCount() - firstRow);
                     ChunkWriter.Target target = new ChunkWriter.Target(revision, opened.id(), index, rowCount);
-                    return node.peers().callNode(worker, GENERATE, new GenerationRequest(target, rows, firstRow));
+                    return ChunkWorkers.callWithSubstitute(
+                            node, worker, GENERATE, new GenerationRequest(target, rows, firstRow));
                 },
                 (index, chunk) -> {
                     unrecorded.add(chunk);
@@ -124,13 +135,19 @@ public final class DatasetGenerator {
                         recordChunks.run();
                     }
                 });
-        dispatcher.runTasks(
-                IntStream.range(0, chunkCount)
-                        .filter(index -> !opened.chunks().containsKey(index))
-                        .boxed()
-                        .toList(),
-                () -> catalogClient.getCatalog().requireOpenImport(opened.id()));
-        recordChunks.run();
+        try {
+            dispatcher.runTasks(
+                    IntStream.range(0, chunkCount)
+                            .filter(index -> !opened.chunks().containsKey(index))
+                            .boxed()
+                            .toList(),
+                    () -> catalogClient.getCatalog().requireOpenImport(opened.id()));
+        } finally {
+            // After a failure, a repetition would need space for a second copy of each unrecorded chunk.
+            if (!unrecorded.isEmpty()) {
+                recordChunks.run();
+            }
+        }
     }
 
     private static SyntheticRows validateGeneration(GenerateRequest request) {
@@ -146,7 +163,8 @@ public final class DatasetGenerator {
 
     /** Every replica generates its own file, so that no row crosses the network. */
     private StoredChunk generateChunk(GenerationRequest request) {
-        Blob blob = replicator.replicateLocalBlob(generateLocalFile(request), (worker, expected) -> {
+        int copysetNumber = ChunkWorkers.getCopysetNumber(node, request.target());
+        Blob blob = replicator.replicateLocalBlob(generateLocalFile(request), copysetNumber, (worker, expected) -> {
             Blob replica = node.peers().callNode(worker, GENERATE_REPLICA, request);
             if (!replica.name().equals(expected.name()) || replica.checksum() != expected.checksum()) {
                 throw new ApiException(ErrorCode.UNAVAILABLE, worker + " generated other rows for " + expected.name());

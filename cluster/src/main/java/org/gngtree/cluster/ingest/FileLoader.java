@@ -83,7 +83,7 @@ public final class FileLoader {
         new TaskDispatcher<Boolean>(
                         node,
                         /* allowsStealing= */ true,
-                        (worker, index) -> node.peers().callNode(worker, LOAD, tasks.get(index)),
+                        (worker, index) -> ChunkWorkers.callWithSubstitute(node, worker, LOAD, tasks.get(index)),
                         (_, _) -> {})
                 .runTasks(
                         IntStream.range(0, tasks.size()).boxed().toList(),

@@ -96,7 +96,7 @@ public final class ImportService {
 
     private List<String> listChunkEndpoints(long importId) {
         Map<String, Member> members = catalogClient.getCatalog().members();
-        return UploadService.listChunkWorkers(node, importId, 0).stream()
+        return ChunkWorkers.listWorkers(node, importId, 0).stream()
                 .map(members::get)
                 .filter(Objects::nonNull)
                 .map(member -> member.descriptor().endpoint())

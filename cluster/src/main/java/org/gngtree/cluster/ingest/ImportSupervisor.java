@@ -23,6 +23,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.DiskSpace;
+import org.gngtree.cluster.storage.Placement;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ public final class ImportSupervisor {
     public static final RpcMethod<LeaderRequest<Boolean>, OpenImport[]> LIST =
             LeaderRequest.defineMethod("leader.list-imports", RPC_TIMEOUT, Boolean.class, OpenImport[].class);
 
+    private static final String ABANDONMENT_REASON = "its client sent nothing for ";
     private static final Duration RESUMABLE_TIMEOUT = Duration.ofHours(6);
     private static final Duration FULL_DISK_TIMEOUT = Duration.ofSeconds(30);
 
@@ -73,13 +75,19 @@ public final class ImportSupervisor {
         unblockedNanoTime = node.scheduler().getNanoTime();
     }
 
+    /** Returns whether {@code stored} was aborted because its client was idle. */
+    static boolean wasAbandoned(Import stored) {
+        String reason = stored.abortReason();
+        return reason != null && reason.startsWith(ABANDONMENT_REASON);
+    }
+
     /** Aborts the imports whose timeout has passed. One thread calls this periodically. */
     public void abortStalledImports() {
         List<OpenImport> imports = describeImports();
         for (OpenImport candidate : imports) {
             Duration timeout = candidate.resumable() ? RESUMABLE_TIMEOUT : ImportRequest.IDLE_TIMEOUT;
             if (candidate.idleSeconds() >= timeout.toSeconds()) {
-                abortImport(candidate, "its client sent nothing for " + timeout.toMinutes() + " minutes");
+                abortImport(candidate, ABANDONMENT_REASON + timeout.toMinutes() + " minutes");
             }
         }
         Optional<OpenImport> blocked = findBlockedImport(imports);
@@ -148,15 +156,14 @@ public final class ImportSupervisor {
     private Optional<OpenImport> findBlockedImport(List<OpenImport> imports) {
         Catalog catalog = leadership.getCatalog();
         DiskSpace space = new DiskSpace(leadership);
-        int replicaCount = replicator.getPlacement(catalog).getReplicaCount();
+        Placement placement = replicator.getPlacement(catalog);
         return imports.stream()
-                .filter(candidate -> candidate.storedBytes() >= MIN_USABLE_BYTES
+                .filter(candidate -> candidate.storedBytes() + candidate.reservedBytes() >= MIN_USABLE_BYTES
                         && candidate.storedRowCount() != candidate.expectedRowCount())
-                .filter(candidate -> {
-                    Import stored = catalog.requireImport(candidate.id());
-                    return space.isExhausted(
-                            (long) stored.maxChunkRowCount() * stored.dimension() * Float.BYTES, replicaCount);
-                })
+                .filter(candidate -> space.isExhausted(
+                        ImportUsage.measureImport(catalog, catalog.requireImport(candidate.id()))
+                                .nextFileBytes(),
+                        placement))
                 .max(Comparator.comparing(
                                 (OpenImport candidate) -> candidate.storedRowCount() > candidate.expectedRowCount())
                         .thenComparingLong(OpenImport::id));

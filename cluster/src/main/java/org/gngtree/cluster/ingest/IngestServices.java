@@ -26,7 +26,7 @@ public record IngestServices(
         SourceReader sourceReader = new SourceReader(node, sources);
         return new IngestServices(
                 imports,
-                new UploadService(node, chunkWriter, labelStore, replicator),
+                new UploadService(node, chunkWriter, labelStore),
                 new FileLoader(node, sourceReader, chunkWriter, labelStore),
                 new FileDigester(node, sourceReader),
                 new DatasetGenerator(node, imports, chunkWriter, replicator));

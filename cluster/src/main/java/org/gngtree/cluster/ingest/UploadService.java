@@ -6,12 +6,10 @@ import java.nio.FloatBuffer;
 import java.nio.IntBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
@@ -28,7 +26,6 @@ import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.storage.BlobReplicator;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the chunks and labels that clients upload: the receiving node validates them and passes them to a worker. */
@@ -49,21 +46,19 @@ public final class UploadService {
     /** A worker that has no memory for this long refuses an upload, which then goes to the next worker. */
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
 
-    private static final int UPLOAD_TARGET_COUNT = 4;
+    private static final int SUBSTITUTE_COUNT = 3;
     private static final HedgePolicy UPLOAD_HEDGE = new HedgePolicy(Duration.ofSeconds(20), 1, Duration.ofSeconds(20));
 
     private final NodeContext node;
     private final UploadBuffers buffers;
     private final ChunkWriter chunkWriter;
     private final LabelStore labelStore;
-    private final BlobReplicator replicator;
 
-    UploadService(NodeContext node, ChunkWriter chunkWriter, LabelStore labelStore, BlobReplicator replicator) {
+    UploadService(NodeContext node, ChunkWriter chunkWriter, LabelStore labelStore) {
         this.node = node;
         this.buffers = new UploadBuffers(node);
         this.chunkWriter = chunkWriter;
         this.labelStore = labelStore;
-        this.replicator = replicator;
         node.rpc().registerHandler(UPLOAD, this::storeChunk);
         node.rpc().registerHandler(UPLOAD_LABELS, this::storeLabels);
     }
@@ -110,26 +105,16 @@ public final class UploadService {
                 }));
     }
 
-    /** Returns the available workers, starting with the one that stores chunk {@code chunkIndex}. */
-    static List<String> listChunkWorkers(NodeContext node, long importId, int chunkIndex) {
-        List<String> workers = new ArrayList<>(node.peers().listAvailableWorkers());
-        if (!workers.isEmpty()) {
-            Collections.rotate(workers, -(int)
-                    ((importId + ImportSession.selectWorkerIndex(chunkIndex, workers.size())) % workers.size()));
-        }
-        return workers;
-    }
-
     private void storeOnWorker(long importId, int chunkIndex, Function<String, StoredChunk> upload) {
-        List<String> workers = listChunkWorkers(node, importId, chunkIndex);
+        List<String> workers = ChunkWorkers.listWorkers(node, importId, chunkIndex);
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
+        List<String> targets =
+                new ArrayList<>(ChunkWorkers.drawSubstitutes(node, workers.getFirst(), SUBSTITUTE_COUNT));
+        targets.addFirst(workers.getFirst());
         Scatter<Integer, StoredChunk> scatter = new Scatter<>(
-                node.scheduler(),
-                UPLOAD_HEDGE,
-                index -> workers.subList(0, Math.min(workers.size(), UPLOAD_TARGET_COUNT)),
-                (worker, indexes) -> upload.apply(worker));
+                node.scheduler(), UPLOAD_HEDGE, index -> targets, (worker, indexes) -> upload.apply(worker));
         node.catalogClient()
                 .submitCommand(new ImportCommands.AddChunks(importId, scatter.collectReplies(List.of(chunkIndex))));
     }
@@ -158,7 +143,7 @@ public final class UploadService {
 
     /** Replication reads the file, so the memory is released before it. */
     private StoredChunk storeChunk(UploadRequest request) {
-        return request.target().describeChunk(replicator.replicateLocalBlob(writeChunk(request)));
+        return chunkWriter.replicateChunk(request.target(), writeChunk(request));
     }
 
     private Blob writeChunk(UploadRequest request) {

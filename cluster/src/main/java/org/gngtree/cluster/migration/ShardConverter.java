@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gngtree.cluster.build.publish.RowFilePlan;
+import org.gngtree.cluster.build.publish.ShardFiles;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.catalog.Blob;
@@ -22,7 +23,6 @@ import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.migration.ShardFileReader;
-import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
@@ -91,11 +91,13 @@ public final class ShardConverter {
                     Scheduler.WorkClass.BACKGROUND,
                     source -> ShardFileReader.readSubtrees(source, shardName, summary));
             String indexName = key.getIndexName(shardIndex);
-            file.writeContents(
-                    Scheduler.WorkClass.BACKGROUND, output -> IndexWriter.write(output, indexName, subtrees));
-            Blob index = file.commitAs(indexName);
-            RowFilePlan.fromExecutionPlan(specification.plan()).storeRows(store, key.getRowsName(shardIndex), subtrees);
-            return index;
+            RowFilePlan plan = RowFilePlan.fromExecutionPlan(specification.plan());
+            try (ShardFiles files = new ShardFiles(store, plan, indexName, expectedBytes, subtrees)) {
+                files.writeFiles(file);
+                Blob index = file.commitAs(indexName);
+                files.commitCacheFiles();
+                return index;
+            }
         }
     }
 

@@ -79,7 +79,7 @@ public final class ClusterNode {
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);
         rowPreloader = new RowPreloader(node, store, shardRoles);
-        cellRefiller = new CellFileRefiller(store, shards, shardRoles, rows);
+        cellRefiller = new CellFileRefiller(node, store, manifests, shards, shardRoles, rows);
         refiller = new RowFileRefiller(node, store, shards, shardRoles, rows.getInputRows(), cellRefiller);
         recorder = new BuildRecorder(node);
         BuildProfiler profiler = new BuildProfiler(node, recorder);
@@ -98,7 +98,7 @@ public final class ClusterNode {
         api = new NodeApi(
                 node,
                 IngestServices.create(node, store, replicator, labelStore, runtime.importSources()),
-                new QueryService(node, catalogReader, manifests),
+                new QueryService(node, catalogReader, manifests, rows.getInputRows()),
                 new VersionVerifier(node, store, manifests, rows.getInputRows()),
                 versionLoader,
                 profiler,

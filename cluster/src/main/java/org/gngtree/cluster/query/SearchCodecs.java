@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.core.search.Hits;
@@ -16,7 +17,7 @@ public final class SearchCodecs {
     /** Layout: int64 build id, int64 content hash, int64 request id, int64 timeout, then per shard query: float64 bound, uint8 replica index, the query and the int32 shard indexes. */
     static final Codec<SearchRequest> REQUEST = new Codec<>(SearchCodecs::encodeRequest, SearchCodecs::decodeRequest);
 
-    /** Layout: int64 worker time, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
+    /** Layout: int64 worker time, the int32 count of deferred parts, each with its int32 query index and its rows as hits, then per shard query: the counts, then the hits, which are empty if the shard query was cancelled. */
     public static final Codec<SearchReply> REPLY = new Codec<>(SearchCodecs::encodeReply, SearchCodecs::decodeReply);
 
     private SearchCodecs() {}
@@ -81,9 +82,15 @@ public final class SearchCodecs {
             Hits hits = result.hits();
             fields.add(hits == null ? new byte[0] : hits.toBytes());
         }
-        ByteBuffer buffer =
-                Codec.allocateBulk(Long.BYTES + results.size() * SearchCounts.SERIALIZED_SIZE + sumSizes(fields));
-        buffer.putLong(reply.workerNanos());
+        List<byte[]> deferredFields = new ArrayList<>();
+        reply.deferredRows().forEach(rows -> deferredFields.add(new Hits(rows.ids(), rows.lowerBounds()).toBytes()));
+        int deferredSize = (1 + deferredFields.size()) * Integer.BYTES + sumSizes(deferredFields);
+        ByteBuffer buffer = Codec.allocateBulk(
+                Long.BYTES + deferredSize + results.size() * SearchCounts.SERIALIZED_SIZE + sumSizes(fields));
+        buffer.putLong(reply.workerNanos()).putInt(deferredFields.size());
+        for (int index = 0; index < deferredFields.size(); index++) {
+            putField(buffer.putInt(reply.deferredRows().get(index).queryIndex()), deferredFields.get(index));
+        }
         for (int index = 0; index < results.size(); index++) {
             results.get(index).counts().writeTo(buffer);
             putField(buffer, fields.get(index));
@@ -94,13 +101,19 @@ public final class SearchCodecs {
     private static SearchReply decodeReply(byte[] bytes) {
         ByteBuffer buffer = Codec.BULK.decoder().apply(bytes);
         long workerNanos = buffer.getLong();
+        List<DeferredRows> deferredRows = new ArrayList<>();
+        for (int remainingCount = buffer.getInt(); remainingCount > 0; remainingCount--) {
+            int queryIndex = buffer.getInt();
+            Hits rows = Hits.fromBytes(getField(buffer));
+            deferredRows.add(new DeferredRows(queryIndex, rows.ids(), Objects.requireNonNull(rows.squaredDistances())));
+        }
         List<SearchResult> results = new ArrayList<>();
         while (buffer.hasRemaining()) {
             SearchCounts counts = SearchCounts.readFrom(buffer);
             byte[] hits = getField(buffer);
             results.add(new SearchResult(hits.length == 0 ? null : Hits.fromBytes(hits), counts));
         }
-        return new SearchReply(results, workerNanos);
+        return new SearchReply(results, deferredRows, workerNanos);
     }
 
     private static int sumSizes(List<byte[]> fields) {

@@ -7,6 +7,11 @@ import org.gngtree.cluster.runtime.Deadline;
 public final class SearchMethods {
     public static final RpcMethod<SearchRequest, SearchReply> SEARCH =
             defineSearch("query.search", RpcMethod.Purpose.QUERY);
+
+    /** Like {@link #SEARCH}, but the worker measures all candidates, so an unavailable row moves the call to the next replica. */
+    public static final RpcMethod<SearchRequest, SearchReply> SEARCH_WITHOUT_DEFERRAL =
+            defineSearch("query.search-without-deferral", RpcMethod.Purpose.QUERY);
+
     public static final RpcMethod<SearchRequest, SearchReply> RELAY =
             defineSearch("query.relay", RpcMethod.Purpose.QUERY);
     public static final RpcMethod<SearchRequest, SearchReply> SEARCH_LARGE =

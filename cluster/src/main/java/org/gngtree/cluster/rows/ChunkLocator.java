@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
@@ -16,13 +18,18 @@ public final class ChunkLocator {
     private final NodeContext node;
     private final Catalog catalog;
     private final Dataset dataset;
+    private final Build.Specification specification;
 
     /** Creates a locator from a {@code catalog} that lists the whole input of build {@code buildId}. */
     public ChunkLocator(NodeContext node, Catalog catalog, long buildId) {
         this.node = node;
         this.catalog = catalog;
-        dataset = catalog.requireDataset(
-                catalog.requireBuild(buildId).specification().dataset());
+        specification = catalog.requireBuild(buildId).specification();
+        dataset = catalog.requireDataset(specification.dataset());
+    }
+
+    boolean usesRowFiles() {
+        return specification.plan().rowFiles() != ExecutionPlan.RowFiles.NONE;
     }
 
     int getDimension() {

@@ -3,9 +3,13 @@ package org.gngtree.cluster.rows;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -22,7 +26,6 @@ import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.RowRequest;
 
 /**
  * Measures or reads the rows of a version by id on the workers that hold its input chunks, with one call per worker and
@@ -59,8 +62,14 @@ public final class InputRows {
      * @param purpose {@code QUERY}, or {@code LARGE_QUERY} for the bulk connections
      */
     public List<double[]> measureRows(
-            BuildKey build, List<RowRequest> requests, RpcMethod.Purpose purpose, Deadline deadline) {
+            BuildKey build, List<Request> requests, RpcMethod.Purpose purpose, Deadline deadline) {
         ChunkLocator locator = findLocalInput(build).orElseGet(() -> deadline.runWithDeadline(() -> fetchInput(build)));
+        return measureRows(locator, requests, purpose, deadline);
+    }
+
+    /** Like the method above, for a caller that has pinned a catalog. */
+    public List<double[]> measureRows(
+            ChunkLocator locator, List<Request> requests, RpcMethod.Purpose purpose, Deadline deadline) {
         MeasurementBatch batch = new MeasurementBatch(requests);
         for (int start = 0; start < batch.getRowCount(); ) {
             MeasurementBatch.Round round = batch.createRound(start, MAX_ROUND_QUERY_BYTES);
@@ -98,7 +107,7 @@ public final class InputRows {
         HedgePolicy hedgePolicy =
                 isInteractive ? latencies.createHedgePolicy(round.queryCount()) : HedgePolicy.LARGE_QUERY;
         Scatter<ChunkLocator.IdRange, Reply> scatter =
-                createScatter(locator, round.ids(), hedgePolicy, (worker, chunks, rowIndexes) -> {
+                createScatter(locator, round.ids(), ranges, hedgePolicy, (worker, chunks, rowIndexes) -> {
                     ChunkRowService.MeasureRequest request = batch.createRequest(chunks, rowIndexes, deadline);
                     return isInteractive
                             ? latencies.timeCall(
@@ -113,7 +122,7 @@ public final class InputRows {
             reservation.forceResize((long) round.ids().ids().length * BYTES_PER_ROW
                     + (long) ranges.size() * ChunkRowService.BYTES_PER_CHUNK
                     + Math.min(MAX_SENT_QUERY_BYTES, (long) ranges.size() * round.queryBytes()));
-            scatter.limitHedging(() -> !isInteractive || latencies.tryAcquireHedge())
+            scatter.limitSubstitutes(() -> !isInteractive || latencies.tryAcquireHedge())
                     .limitConcurrency(MAX_SENT_QUERY_BYTES / round.queryBytes())
                     .abortOn(deadline.getExpiry())
                     .streamReplies(ranges, reply -> batch.acceptReply(reply.rowIndexes, reply.bytes));
@@ -122,9 +131,11 @@ public final class InputRows {
 
     private void readRound(ChunkLocator locator, SortedIds ids, RowBlock destination) {
         int dimension = destination.getDimension();
+        List<ChunkLocator.IdRange> ranges = locator.groupByChunk(ids.ids());
         createScatter(
                         locator,
                         ids,
+                        ranges,
                         HedgePolicy.LARGE_QUERY,
                         (worker, chunks, _) -> node.tasks()
                                 .forkTask(() -> node.peers()
@@ -132,7 +143,7 @@ public final class InputRows {
                                                 worker,
                                                 ChunkRowService.READ,
                                                 new ChunkRowService.ReadRequest(dimension, chunks))))
-                .streamReplies(locator.groupByChunk(ids.ids()), reply -> {
+                .streamReplies(ranges, reply -> {
                     FloatBuffer values = reply.bytes.asFloatBuffer();
                     for (int rowIndex : reply.rowIndexes) {
                         values.get(destination.getValues(), rowIndex * dimension, dimension);
@@ -141,22 +152,39 @@ public final class InputRows {
     }
 
     private Scatter<ChunkLocator.IdRange, Reply> createScatter(
-            ChunkLocator locator, SortedIds ids, HedgePolicy hedgePolicy, Sender sender) {
+            ChunkLocator locator,
+            SortedIds ids,
+            List<ChunkLocator.IdRange> allRanges,
+            HedgePolicy hedgePolicy,
+            Sender sender) {
         Scatter.CallStarter<ChunkLocator.IdRange, Reply> callStarter = (worker, ranges) -> {
             int[] rowIndexes = ids.listOriginalIndexes(ranges);
             return sender.sendRequest(worker, ids.listChunkRows(ranges), rowIndexes)
                     .thenApply(bytes -> new Reply(rowIndexes, bytes));
         };
-        return new Scatter<>(
-                        callStarter,
-                        node.scheduler(),
-                        hedgePolicy,
-                        range -> node.peers()
-                                .orderByHealth(latencies.orderReplicas(
-                                        locator.getReplicas(range.chunk().blobName()))))
+        return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, planReplicas(locator, allRanges))
                 .describeItemsWith(range -> "input chunk " + range.chunk().blobName() + " (ids "
                         + range.chunk().firstId() + " to "
                         + (range.chunk().firstId() + range.chunk().rowCount() - 1) + ")");
+    }
+
+    /**
+     * Returns the order in which the replicas of each of {@code ranges} are called. A version without row files reads from first replicas,
+     * which keep their chunks in the page cache.
+     */
+    private Function<ChunkLocator.IdRange, List<String>> planReplicas(
+            ChunkLocator locator, List<ChunkLocator.IdRange> ranges) {
+        Map<ChunkLocator.IdRange, List<String>> replicasByRange = new LinkedHashMap<>();
+        ranges.forEach(range ->
+                replicasByRange.put(range, locator.getReplicas(range.chunk().blobName())));
+        if (locator.usesRowFiles()) {
+            ReplicaCover cover = new ReplicaCover(
+                    replicasByRange.values(),
+                    worker -> !node.peers().isAvoided(worker) && !latencies.isStalled(worker));
+            replicasByRange.replaceAll((range, replicas) -> cover.assignChunk(replicas, range.end() - range.start()));
+        }
+        return range ->
+                node.peers().orderByHealth(latencies.orderReplicas(Objects.requireNonNull(replicasByRange.get(range))));
     }
 
     /** A running build pins its input like a version, so a node that has missed the commit needs no coordinator. */
@@ -185,6 +213,9 @@ public final class InputRows {
         return catalog.builds().containsKey(build.id())
                 && catalog.getBuildKey(build.id()).equals(build);
     }
+
+    /** The rows whose distance {@code query} needs. */
+    public record Request(Query query, long[] ids) {}
 
     @FunctionalInterface
     private interface Sender {

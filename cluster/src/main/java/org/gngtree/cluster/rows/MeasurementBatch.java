@@ -8,27 +8,26 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.core.search.Query;
-import org.gngtree.core.search.RowRequest;
 
-/** The rows of several {@link RowRequest}s as one sequence, and their measurements as the replies arrive. Not thread-safe. */
+/** The rows of several {@link InputRows.Request}s as one sequence, and their measurements as the replies arrive. Not thread-safe. */
 final class MeasurementBatch {
-    private final List<RowRequest> requests;
+    private final List<InputRows.Request> requests;
     private final List<byte[]> encodedQueries = new ArrayList<>();
     private final long[] ids;
     private final int[] queryIndexes;
     private final double[] measurements;
 
-    MeasurementBatch(List<RowRequest> requests) {
+    MeasurementBatch(List<InputRows.Request> requests) {
         this.requests = requests;
         int rowCount =
                 requests.stream().mapToInt(request -> request.ids().length).sum();
         ids = new long[rowCount];
         queryIndexes = new int[rowCount];
         measurements = new double[rowCount];
-        // A query has one request per shard, and is sent only once.
+        // A query can have several requests, and is sent only once.
         IdentityHashMap<Query, Integer> indexesByQuery = new IdentityHashMap<>();
         int start = 0;
-        for (RowRequest request : requests) {
+        for (InputRows.Request request : requests) {
             int queryIndex = indexesByQuery.computeIfAbsent(request.query(), query -> {
                 encodedQueries.add(query.toBytes());
                 return encodedQueries.size() - 1;
@@ -87,7 +86,7 @@ final class MeasurementBatch {
     List<double[]> getMeasurements() {
         List<double[]> parts = new ArrayList<>();
         int start = 0;
-        for (RowRequest request : requests) {
+        for (InputRows.Request request : requests) {
             parts.add(Arrays.copyOfRange(measurements, start, start + request.ids().length));
             start += request.ids().length;
         }

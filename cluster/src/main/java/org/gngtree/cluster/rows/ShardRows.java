@@ -76,7 +76,13 @@ public final class ShardRows implements CellStore {
     public List<double[]> measureRemotely(List<RowRequest> requests) {
         Duration timeout = Duration.ofNanos(scope.endNanoTime - scheduler.getNanoTime());
         try (Deadline deadline = new Deadline(scheduler, timeout, ErrorCode.UNAVAILABLE)) {
-            return inputRows.measureRows(scope.build, requests, scope.purpose, deadline);
+            return inputRows.measureRows(
+                    scope.build,
+                    requests.stream()
+                            .map(request -> new InputRows.Request(request.query(), request.ids()))
+                            .toList(),
+                    scope.purpose,
+                    deadline);
         }
     }
 

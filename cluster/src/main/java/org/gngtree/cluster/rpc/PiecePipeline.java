@@ -9,7 +9,7 @@ import org.gngtree.cluster.runtime.Tasks;
 
 /** Pulls a sequence of bytes in pieces, a few at a time, which bounds the memory of both ends. */
 public final class PiecePipeline {
-    private static final int PIPELINE_DEPTH = 3;
+    private static final int PIPELINE_DEPTH = 2;
 
     private PiecePipeline() {}
 

@@ -38,8 +38,8 @@ public final class Scatter<I, R> {
 
     public static final Duration MAX_CONFIRMATION = Duration.ofSeconds(2);
 
-    /** A scatter with this many calls could be refused by many nodes in one overload, so its substitutes need the hedging budget. */
-    private static final int MIN_WIDE_GROUP_COUNT = 16;
+    /** Three replicas tolerate this many faulty nodes. Only refusals by more nodes indicate an overload of the cluster. */
+    private static final int MAX_FAULTY_NODE_COUNT = 2;
 
     private final Scheduler scheduler;
     private final HedgePolicy hedgePolicy;
@@ -47,7 +47,8 @@ public final class Scatter<I, R> {
     private final CallStarter<I, R> callStarter;
     private Consumer<String> stragglerListener = node -> {};
     private int maxGroupCount = Integer.MAX_VALUE;
-    private BooleanSupplier hedgeBudget = () -> true;
+    private BooleanSupplier substituteBudget = () -> true;
+    private BooleanSupplier isHedgingPostponed = () -> false;
     private @Nullable CompletableFuture<?> abortSignal;
     private @Nullable Function<I, String> itemDescriber;
     private boolean hedgesSubstitutesEarly = true;
@@ -83,9 +84,18 @@ public final class Scatter<I, R> {
         this.callStarter = callStarter;
     }
 
-    /** Hedges a call before the policy's maximum delay only if {@code budget} grants it. Returns this scatter. */
-    public Scatter<I, R> limitHedging(BooleanSupplier budget) {
-        hedgeBudget = budget;
+    /**
+     * Substitutes a slow or refused call only if {@code budget} grants it, so that an overload does not multiply the calls. Failover
+     * is free: a call that is refused by one of the first two nodes to refuse, fails otherwise, or shows no progress for the policy's maximum delay. Returns this scatter.
+     */
+    public Scatter<I, R> limitSubstitutes(BooleanSupplier budget) {
+        substituteBudget = budget;
+        return this;
+    }
+
+    /** Hedges no call before the policy's maximum delay while {@code condition} holds. Returns this scatter. */
+    public Scatter<I, R> postponeHedgingWhile(BooleanSupplier condition) {
+        isHedgingPostponed = condition;
         return this;
     }
 
@@ -210,6 +220,7 @@ public final class Scatter<I, R> {
         private final List<Group> groups = new ArrayList<>();
         private final List<Long> finishedNanos = new ArrayList<>();
         private final List<Group> waitingGroups = new ArrayList<>();
+        private final Set<String> refusingNodes = new HashSet<>();
         private int topGroupCount;
         private int coveredCount;
 
@@ -323,14 +334,19 @@ public final class Scatter<I, R> {
                 bisectGroup(group);
             } else if (!group.isSubstituted
                     && error.getCode() == ErrorCode.OVERLOADED
-                    && topGroupCount >= MIN_WIDE_GROUP_COUNT
-                    && !hedgeBudget.getAsBoolean()) {
+                    && !tryAdmitRefusal(group.node)) {
                 group.isSubstituted = true;
                 group.hasFailedSubstitute = true;
             } else if (!group.isSubstituted) {
                 substituteGroup(group);
             }
             propagateFailure(group);
+        }
+
+        /** Records a refusal by {@code node}, and returns whether the call may be substituted. */
+        private boolean tryAdmitRefusal(String node) {
+            refusingNodes.add(node);
+            return refusingNodes.size() <= MAX_FAULTY_NODE_COUNT || substituteBudget.getAsBoolean();
         }
 
         /** Retries both halves on the same node, since its error may concern a single item, such as a corrupt file. */
@@ -388,10 +404,11 @@ public final class Scatter<I, R> {
             for (Group group : List.copyOf(groups)) {
                 long elapsedNanos = nanoTime - group.progressNanoTime;
                 boolean isOverdue = elapsedNanos > hedgePolicy.maxDelay().toNanos();
-                boolean mayHedgeEarly = hedgesSubstitutesEarly || group.excludedNodes.isEmpty();
+                boolean mayHedgeEarly =
+                        (hedgesSubstitutesEarly || group.excludedNodes.isEmpty()) && !isHedgingPostponed.getAsBoolean();
                 if ((isOverdue || (mayHedgeEarly && elapsedNanos > delayNanos))
                         && hasFailedProgressCheck(group, nanoTime)
-                        && (isOverdue || hedgeBudget.getAsBoolean())) {
+                        && (isOverdue || substituteBudget.getAsBoolean())) {
                     substituteGroup(group);
                 }
             }

@@ -14,9 +14,6 @@ import org.gngtree.cluster.runtime.Scheduler;
 public final class WorkerLatencies {
     public static final HedgePolicy BASE_HEDGE = new HedgePolicy(Duration.ofMillis(60), 4, Duration.ofMillis(300));
 
-    /** A relay hedges its own calls first, and a duplicate repeats the work of a whole group. */
-    public static final HedgePolicy RELAY_HEDGE = new HedgePolicy(Duration.ofMillis(150), 4, Duration.ofMillis(450));
-
     private static final int SAMPLE_COUNT = 32;
 
     /** One early hedge is earned by this many answered calls. */
@@ -103,12 +100,15 @@ public final class WorkerLatencies {
         List<String> ordered = new ArrayList<>(replicas.size());
         int responsiveCount = 0;
         for (String worker : replicas) {
-            Progress progress = progressByWorker.get(worker);
-            boolean isStalled = progress != null
-                    && scheduler.getNanoTime() - progress.nanoTime > 2 * computeMinDelayNanos(medianNanos);
-            ordered.add(isStalled ? ordered.size() : responsiveCount++, worker);
+            ordered.add(isStalled(worker) ? ordered.size() : responsiveCount++, worker);
         }
         return ordered;
+    }
+
+    /** Returns whether {@code worker} has answered none of its watched calls for twice the minimum hedging delay. */
+    public boolean isStalled(String worker) {
+        Progress progress = progressByWorker.get(worker);
+        return progress != null && scheduler.getNanoTime() - progress.nanoTime > 2 * computeMinDelayNanos(medianNanos);
     }
 
     private long computeMinDelayNanos(long median) {

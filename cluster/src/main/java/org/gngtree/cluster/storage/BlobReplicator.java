@@ -2,7 +2,7 @@ package org.gngtree.cluster.storage;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
@@ -31,7 +32,7 @@ public final class BlobReplicator {
     private final NodeContext node;
     private final BlobTransfer transfer;
     private final AtomicInteger sequenceNumber = new AtomicInteger();
-    private volatile @Nullable CachedPlacement cachedPlacement;
+    private volatile @Nullable Placements cachedPlacements;
 
     public BlobReplicator(NodeContext node, BlobTransfer transfer) {
         this.node = node;
@@ -39,16 +40,23 @@ public final class BlobReplicator {
     }
 
     /** Returns the placement over the members of {@code catalog}. */
-    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity, and equals would visit every member.
     public Placement getPlacement(Catalog catalog) {
-        CachedPlacement cached = cachedPlacement;
-        if (cached == null || cached.members() != catalog.members()) {
-            Placement placement =
-                    new Placement(catalog.members().values(), node.settings().initialWorkerCount());
-            cached = new CachedPlacement(catalog.members(), placement);
-            cachedPlacement = cached;
+        return getPlacements(catalog).defaultPlacement();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity, and equals would visit every member.
+    private Placements getPlacements(Catalog catalog) {
+        Placements cached = cachedPlacements;
+        Map<String, Member> members = catalog.members();
+        if (cached == null || cached.members() != members) {
+            int workerCount = node.settings().initialWorkerCount();
+            cached = new Placements(
+                    members,
+                    new Placement(members.values(), workerCount),
+                    Placement.createForIndexFiles(members.values(), workerCount));
+            cachedPlacements = cached;
         }
-        return cached.placement();
+        return cached;
     }
 
     /** Replicates a blob that this node has just stored. A coordinator is its source but not one of its replicas. */
@@ -56,41 +64,69 @@ public final class BlobReplicator {
         return replicateLocalBlob(blob, transfer::requestFetch);
     }
 
-    /** Replicates a local blob with {@code copier}, which makes a target hold the blob durably or throws. */
+    /** Replicates a local blob with {@code copier}, to the next of this node's copysets. */
     public Blob replicateLocalBlob(Blob blob, BiFunction<String, Blob, ?> copier) {
+        return replicateLocalBlob(blob, sequenceNumber.getAndIncrement(), copier);
+    }
+
+    /** Replicates a local blob to the copyset that {@code copysetNumber} selects, so that a repetition chooses the same workers. */
+    public Blob replicateLocalBlob(Blob blob, int copysetNumber) {
+        return replicateLocalBlob(blob, copysetNumber, transfer::requestFetch);
+    }
+
+    /** Replicates a local blob with {@code copier}, which makes a target hold the blob durably or throws. */
+    public Blob replicateLocalBlob(Blob blob, int copysetNumber, BiFunction<String, Blob, ?> copier) {
         List<String> local = List.of(node.getName());
         return new Replication(
                         blob.withReplicas(local),
                         node.self().role() == NodeRole.WORKER ? local : List.of(),
                         Set.of(),
+                        copysetNumber,
                         copier)
                 .run();
     }
 
     /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */
     public Blob addReplicas(Blob blob, Set<String> excludedWorkers) {
-        return new Replication(blob, blob.replicas(), excludedWorkers, transfer::requestFetch).run();
+        return new Replication(
+                        blob,
+                        blob.replicas(),
+                        excludedWorkers,
+                        sequenceNumber.getAndIncrement(),
+                        transfer::requestFetch)
+                .run();
     }
 
-    private record CachedPlacement(Map<String, Member> members, Placement placement) {}
+    private record Placements(Map<String, Member> members, Placement defaultPlacement, Placement indexPlacement) {}
 
     private final class Replication {
         private final Blob blob;
         private final BiFunction<String, Blob, ?> copier;
-        private final Placement placement = getPlacement(node.getCatalog());
-        private final int copysetNumber = sequenceNumber.getAndIncrement();
+        private final int copysetNumber;
+        private final Placement placement;
         private final Mailbox mailbox = new Mailbox(node.scheduler());
         private final List<String> holders;
-        private final Set<String> triedWorkers;
+        private final Set<String> excludedWorkers;
+        private final List<String> targets = new ArrayList<>();
         private final Map<String, Long> startNanoTimes = new LinkedHashMap<>();
         private final List<Long> finishedNanos = new ArrayList<>();
         private String lastFailure = "too few workers are reachable";
 
-        Replication(Blob blob, List<String> holders, Set<String> excludedWorkers, BiFunction<String, Blob, ?> copier) {
+        Replication(
+                Blob blob,
+                List<String> holders,
+                Set<String> excludedWorkers,
+                int copysetNumber,
+                BiFunction<String, Blob, ?> copier) {
+            this.copysetNumber = copysetNumber;
+            Placements placements = getPlacements(node.getCatalog());
+            this.placement = BlobKind.INDEX.matchesName(blob.name())
+                    ? placements.indexPlacement()
+                    : placements.defaultPlacement();
             this.copier = copier;
             this.blob = blob;
             this.holders = new ArrayList<>(holders);
-            this.triedWorkers = new HashSet<>(excludedWorkers);
+            this.excludedWorkers = excludedWorkers;
         }
 
         Blob run() {
@@ -98,6 +134,8 @@ public final class BlobReplicator {
             mailbox.runUntil(
                     () -> placement.isSufficient(holders), STRAGGLER_POLICY.getCheckInterval(), this::startTargets);
 
+            // In the order of completion, the fastest peer would be the second replica of all files of this worker.
+            holders.sort(Comparator.comparingInt(placement.orderTargets(targets, copysetNumber)::indexOf));
             return blob.withReplicas(holders);
         }
 
@@ -125,7 +163,8 @@ public final class BlobReplicator {
             return placement.chooseTarget(
                     expectedHolders,
                     copysetNumber,
-                    worker -> !triedWorkers.contains(worker) && !isExcluded.test(worker));
+                    worker ->
+                            !targets.contains(worker) && !excludedWorkers.contains(worker) && !isExcluded.test(worker));
         }
 
         private void checkRunningTargetsSuffice() {
@@ -143,7 +182,7 @@ public final class BlobReplicator {
             Blob sources = blob.withReplicas(Stream.concat(blob.replicas().stream(), holders.stream())
                     .distinct()
                     .toList());
-            triedWorkers.add(target);
+            targets.add(target);
             startNanoTimes.put(target, startNanoTime);
             mailbox.startCall(
                     () -> copier.apply(target, sources),

@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
@@ -79,6 +80,11 @@ public final class BlobStore {
         return intactFiles.listNames();
     }
 
+    /** Returns the intact files of {@code kind}, in a time that does not depend on the number of other files. */
+    public SortedSet<String> listIntactNames(BlobKind kind) {
+        return intactFiles.listNames(kind);
+    }
+
     /** Returns a number that changes whenever a file is added, removed or found damaged. */
     public long getChangeCount() {
         return intactFiles.getChangeCount();
@@ -95,46 +101,21 @@ public final class BlobStore {
 
     /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged; another format version does not. */
     public <T> T readBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
-        return useBlob(name, workClass, () -> disk.openFile(name), closeAfter(reader));
+        return useBlob(name, workClass, () -> disk.openFile(name), reader);
     }
 
     /** Like {@link #readBlob}, for bulk reads, which bypass the page cache. */
     public <T> T streamBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
-        return useBlob(name, workClass, () -> disk.openUncached(name), closeAfter(reader));
-    }
-
-    /** Like {@link #streamBlob}, but {@code reader} takes over the open file if it returns normally. Later reads use the page cache. */
-    public <T> T openBlob(String name, Scheduler.WorkClass workClass, FileReader<T> reader) {
-        return useBlob(name, workClass, () -> disk.openFile(name), cached -> {
-            try (ByteSource uncached = disk.openUncached(name)) {
-                RedirectedSource source = new RedirectedSource(uncached);
-                T result = reader.readFile(source);
-                source.target = cached;
-                return result;
-            }
-        });
-    }
-
-    private static <T> FileReader<T> closeAfter(FileReader<T> reader) {
-        return source -> {
-            try (source) {
-                return reader.readFile(source);
-            }
-        };
+        return useBlob(name, workClass, () -> disk.openUncached(name), reader);
     }
 
     private <T> T useBlob(
             String name, Scheduler.WorkClass workClass, Scheduler.Work<ByteSource> opener, FileReader<T> reader) {
         return scheduler.runWork(workClass, () -> {
             long generation = intactFiles.getGeneration(name);
-            ByteSource source = null;
-            try {
-                source = opener.run();
+            try (ByteSource source = opener.run()) {
                 return reader.readFile(source);
             } catch (IOException | RuntimeException error) {
-                if (source != null) {
-                    source.close();
-                }
                 if (error instanceof UnsupportedFormatException) {
                     throw new ApiException(
                             ErrorCode.UNAVAILABLE, "file " + name + " needs another release: " + error.getMessage());
@@ -235,28 +216,5 @@ public final class BlobStore {
     @FunctionalInterface
     public interface FileReader<T> {
         T readFile(ByteSource source) throws IOException;
-    }
-
-    private static final class RedirectedSource implements ByteSource {
-        private volatile ByteSource target;
-
-        RedirectedSource(ByteSource target) {
-            this.target = target;
-        }
-
-        @Override
-        public long getSize() throws IOException {
-            return target.getSize();
-        }
-
-        @Override
-        public void readFully(long position, ByteBuffer destination) throws IOException {
-            target.readFully(position, destination);
-        }
-
-        @Override
-        public void close() throws IOException {
-            target.close();
-        }
     }
 }

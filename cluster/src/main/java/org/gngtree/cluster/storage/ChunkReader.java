@@ -16,10 +16,12 @@ public final class ChunkReader {
 
     private static final int MAX_BLOCK_BYTES = 8 << 20;
 
+    /** A chunk up to this size uses the page cache, because a direct read costs more than its rows. */
+    private static final int MAX_CACHED_BYTES = 128 << 10;
+
     private final ChunkFile file;
     private final Chunk chunk;
     private final int dimension;
-    private float[] buffer = new float[0];
 
     private ChunkReader(ChunkFile file, Chunk chunk, int dimension) {
         this.file = file;
@@ -29,35 +31,48 @@ public final class ChunkReader {
 
     /** Runs {@code action} on {@code chunk} as background work. */
     public static <T> T readChunk(BlobStore store, Chunk chunk, int dimension, Action<T> action) {
-        return store.streamBlob(
-                chunk.blobName(),
-                Scheduler.WorkClass.BACKGROUND,
-                source -> action.readRows(new ChunkReader(ChunkFile.open(source, chunk.blobName()), chunk, dimension)));
+        return readChunk(store, chunk, dimension, Scheduler.WorkClass.BACKGROUND, action);
     }
 
-    /** Returns the number of rows that are best read at once. */
-    public int getBlockRowCount() {
-        return BLOCK_BYTES / Float.BYTES / dimension;
+    /** Runs {@code action} on {@code chunk} as work of {@code workClass}. */
+    public static <T> T readChunk(
+            BlobStore store, Chunk chunk, int dimension, Scheduler.WorkClass workClass, Action<T> action) {
+        String name = chunk.blobName();
+        BlobStore.FileReader<T> reader =
+                source -> action.readRows(new ChunkReader(ChunkFile.open(source, name), chunk, dimension));
+        return (long) chunk.rowCount() * dimension * Float.BYTES <= MAX_CACHED_BYTES
+                ? store.readBlob(name, workClass, reader)
+                : store.streamBlob(name, workClass, reader);
     }
 
-    /** Returns the number of rows to read at once for work that is efficient from {@code preferredRowCount} rows. */
-    public int getBlockRowCount(int preferredRowCount) {
-        return Math.clamp(preferredRowCount, getBlockRowCount(), MAX_BLOCK_BYTES / Float.BYTES / dimension);
+    /** Returns one row of the chunk. */
+    public RowBlock readRow(int row) throws IOException {
+        return file.readRows(row, 1, chunk.firstId() + row);
     }
 
-    /** Returns rows of the chunk in a block that the next call overwrites. */
-    public RowBlock readBlock(int firstRow, int rowCount) throws IOException {
-        if (buffer.length != rowCount * dimension) {
-            buffer = new float[rowCount * dimension];
-        }
-        file.readRows(firstRow, rowCount, buffer);
-        return RowBlock.wrap(dimension, chunk.firstId() + firstRow, buffer);
-    }
-
-    /** Passes {@code rowCount} rows from {@code firstRow} to {@code consumer}, block by block. */
+    /** Passes {@code rowCount} rows from {@code firstRow} to {@code consumer}, in blocks that each overwrite the last. */
     public void forEachBlock(int firstRow, int rowCount, Consumer<RowBlock> consumer) throws IOException {
-        for (int offset = 0; offset < rowCount; offset += getBlockRowCount()) {
-            consumer.accept(readBlock(firstRow + offset, Math.min(getBlockRowCount(), rowCount - offset)));
+        forEachBlock(firstRow, rowCount, 0, consumer);
+    }
+
+    /** Like {@link #forEachBlock(int, int, Consumer)}, for work that is efficient from {@code preferredRowCount} rows. */
+    public void forEachBlock(int firstRow, int rowCount, int preferredRowCount, Consumer<RowBlock> consumer)
+            throws IOException {
+        int rowBytes = dimension * Float.BYTES;
+        int blockRowCount = Math.clamp(preferredRowCount, BLOCK_BYTES / rowBytes, MAX_BLOCK_BYTES / rowBytes);
+        RowBlock block = new RowBlock(dimension, Math.min(rowCount, blockRowCount));
+        file.streamRows(firstRow, rowCount, block.getValues(), (start, count) -> {
+            numberRows(block, chunk.firstId() + start, count);
+            consumer.accept(block);
+        });
+    }
+
+    private static void numberRows(RowBlock block, long firstId, int rowCount) {
+        block.clear();
+        block.reserveRows(rowCount);
+        long[] ids = block.getIds();
+        for (int row = 0; row < rowCount; row++) {
+            ids[row] = firstId + row;
         }
     }
 

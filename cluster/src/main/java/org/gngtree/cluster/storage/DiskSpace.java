@@ -19,18 +19,20 @@ public final class DiskSpace {
     /** In descending order. Workers on one volume have equal shares of it. */
     private final List<Long> usableBytes = new ArrayList<>();
 
-    private int workerCount;
+    /** A worker without a report has unlimited space. */
+    private final Map<String, Long> usableBytesByWorker = new HashMap<>();
+
     private long oldestRevision = Long.MAX_VALUE;
     private boolean hasPendingReports;
 
     public DiskSpace(Leadership leadership) {
-        Map<Volume, List<Long>> reportsByVolume = new HashMap<>();
+        Map<Volume, List<Heartbeat>> reportsByVolume = new HashMap<>();
         for (Member member : leadership.getCatalog().members().values()) {
             if (!member.acceptsData()) {
                 continue;
             }
-            workerCount++;
             NodeDescriptor worker = member.descriptor();
+            usableBytesByWorker.put(worker.name(), Long.MAX_VALUE);
             Optional<Heartbeat> heartbeat = leadership.findHeartbeat(worker.name());
             hasPendingReports |= heartbeat.isEmpty() && !leadership.hasHeartbeatTimedOut(worker.name());
             oldestRevision = Math.min(
@@ -38,9 +40,15 @@ public final class DiskSpace {
             String host = worker.address().replaceFirst(":\\d+$", "");
             heartbeat.ifPresent(report -> reportsByVolume
                     .computeIfAbsent(new Volume(host, report.volumeId()), _ -> new ArrayList<>())
-                    .add(report.usableDiskBytes()));
+                    .add(report));
         }
-        reportsByVolume.values().forEach(reports -> reports.forEach(bytes -> usableBytes.add(bytes / reports.size())));
+        for (List<Heartbeat> reports : reportsByVolume.values()) {
+            for (Heartbeat report : reports) {
+                long shareBytes = report.usableDiskBytes() / reports.size();
+                usableBytes.add(shareBytes);
+                usableBytesByWorker.put(report.node(), shareBytes);
+            }
+        }
         usableBytes.sort(Comparator.reverseOrder());
     }
 
@@ -79,10 +87,13 @@ public final class DiskSpace {
         return usableBytes.stream().filter(bytes -> bytes >= minBytes).count();
     }
 
-    /** Returns whether full disks prevent {@code replicaCount} replicas of a file, whatever the unresponsive workers have. */
-    public boolean isExhausted(long fileBytes, int replicaCount) {
-        long fullCount = getReportCount() - countWorkersWithSpace(fileBytes);
-        return fullCount > 0 && workerCount - fullCount < replicaCount;
+    /** Returns whether full disks prevent the replicas or the zones that a new file needs, whatever the unresponsive workers have. */
+    public boolean isExhausted(long fileBytes, Placement placement) {
+        List<String> workers = usableBytesByWorker.entrySet().stream()
+                .filter(entry -> entry.getValue() >= fileBytes)
+                .map(Map.Entry::getKey)
+                .toList();
+        return workers.size() < usableBytesByWorker.size() && !placement.isSufficient(workers);
     }
 
     /** Sums in floating point, because elastic file systems report up to 2^63 bytes. */

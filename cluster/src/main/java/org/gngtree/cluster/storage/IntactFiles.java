@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
@@ -30,6 +32,7 @@ final class IntactFiles {
 
     private final Disk disk;
     private final Map<String, Entry> entries = new ConcurrentHashMap<>();
+    private final Map<BlobKind, Set<String>> namesByKind = new ConcurrentHashMap<>();
     private final AtomicLong changeCount = new AtomicLong();
 
     /** Orders additions and deletions. It is fair, so that a series of deletions does not delay a commit. */
@@ -56,6 +59,14 @@ final class IntactFiles {
 
     SortedSet<String> listNames() {
         return new TreeSet<>(entries.keySet());
+    }
+
+    SortedSet<String> listNames(BlobKind kind) {
+        return new TreeSet<>(getNames(kind));
+    }
+
+    private Set<String> getNames(BlobKind kind) {
+        return namesByKind.computeIfAbsent(kind, _ -> ConcurrentHashMap.newKeySet());
     }
 
     long getChangeCount() {
@@ -93,6 +104,9 @@ final class IntactFiles {
         try (ByteSource source = disk.openFile(name)) {
             deleteMarker(MARKER_PREFIX + name);
             entries.put(name, new Entry(source.getSize(), ++lastGeneration));
+            Stream.of(BlobKind.values())
+                    .filter(kind -> kind.matchesName(name))
+                    .forEach(kind -> getNames(kind).add(name));
             changeCount.incrementAndGet();
         } finally {
             directoryLock.unlock();
@@ -103,7 +117,7 @@ final class IntactFiles {
         directoryLock.lock();
         try {
             disk.deleteFile(name);
-            entries.remove(name);
+            removeEntry(name);
             changeCount.incrementAndGet();
         } finally {
             directoryLock.unlock();
@@ -114,7 +128,7 @@ final class IntactFiles {
     void markDamaged(String name, long generation, String reason) {
         directoryLock.lock();
         try {
-            if (getGeneration(name) == generation && entries.remove(name) != null) {
+            if (getGeneration(name) == generation && removeEntry(name)) {
                 LOG.warn("File {} is damaged: {}", name, reason);
                 createMarker(MARKER_PREFIX + name);
                 changeCount.incrementAndGet();
@@ -122,6 +136,11 @@ final class IntactFiles {
         } finally {
             directoryLock.unlock();
         }
+    }
+
+    private boolean removeEntry(String name) {
+        namesByKind.values().forEach(names -> names.remove(name));
+        return entries.remove(name) != null;
     }
 
     /** Without its marker, the damage is found again by the next read or scrub. */

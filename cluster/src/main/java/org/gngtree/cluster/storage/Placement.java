@@ -22,7 +22,7 @@ import org.gngtree.cluster.config.NodeDescriptor;
  * Chooses the workers that hold the replicas of a file, from a small number of copysets.
  *
  * <p>The workers are sorted by zone and name and cut into one stratum per replica. A copyset takes one worker from each
- * stratum, so it spans zones and never consists of neighbouring names. Each of {@link #PERMUTATION_COUNT} shuffles of
+ * stratum, so it spans zones and never consists of neighbouring names. Each of several shuffles of
  * the strata puts a worker into one copyset. See journal/catalog-and-placement.md for the loss probability.
  *
  * <p>A write is <em>sufficient</em> in two zones, so that it succeeds while one is down. A file is <em>spread</em> once each
@@ -32,6 +32,9 @@ public final class Placement {
     public static final int MAX_REPLICA_COUNT = 3;
 
     private static final int PERMUTATION_COUNT = 2;
+
+    /** Gives a worker about as many peers as it builds shards. See journal/failover.md. */
+    private static final int INDEX_PERMUTATION_COUNT = 4;
 
     /** The multiple of the average number of replicas that the spread may put on the workers of a small zone. */
     static final int MAX_LOAD_FACTOR = 3;
@@ -47,6 +50,15 @@ public final class Placement {
 
     /** Creates the placement over those of {@code members} that accept data. */
     public Placement(Collection<Member> members, int initialWorkerCount) {
+        this(
+                members,
+                initialWorkerCount,
+                IntStream.range(0, PERMUTATION_COUNT)
+                        .mapToObj(seed -> new StrataOrder(seed, 0))
+                        .toList());
+    }
+
+    private Placement(Collection<Member> members, int initialWorkerCount, List<StrataOrder> orders) {
         members.forEach(member ->
                 zones.put(member.descriptor().name(), member.descriptor().zone()));
         List<String> workers = members.stream()
@@ -60,9 +72,22 @@ public final class Placement {
         replicaCount = Math.clamp(Math.max(initialWorkerCount, workers.size()), 1, MAX_REPLICA_COUNT);
         minZoneCount = Math.min(2, collectZones(workers).size());
         spreadZoneCount = Math.clamp(countAttainableZones(workers), minZoneCount, replicaCount);
-        for (int seed = 0; seed < PERMUTATION_COUNT; seed++) {
-            permutations.add(interleaveStrata(workers, new Random(seed)));
+        for (StrataOrder order : orders) {
+            permutations.add(interleaveStrata(workers, order));
         }
+    }
+
+    /**
+     * Returns the placement of index files. Its copysets differ from those of the input, so that the queries and the partitions of a lost
+     * worker go to different peers. It has more of them, because an index file that loses all replicas is rebuilt.
+     */
+    static Placement createForIndexFiles(Collection<Member> members, int initialWorkerCount) {
+        return new Placement(
+                members,
+                initialWorkerCount,
+                IntStream.rangeClosed(1, INDEX_PERMUTATION_COUNT)
+                        .mapToObj(rotation -> new StrataOrder(0, rotation))
+                        .toList());
     }
 
     public int getReplicaCount() {
@@ -88,12 +113,18 @@ public final class Placement {
      */
     public Optional<String> chooseTarget(List<String> holders, int sequenceNumber, Predicate<String> isEligible) {
         // These substitutes depend on the permutation alone, so that uneven zones add few copysets.
-        Stream<String> spreadCandidates = streamCandidates(holders, sequenceNumber % PERMUTATION_COUNT, spreadZoneCount)
+        Stream<String> spreadCandidates = streamCandidates(
+                        holders, sequenceNumber % permutations.size(), spreadZoneCount)
                 .distinct()
                 .limit(holders.isEmpty() ? 0 : MAX_SPREAD_CANDIDATE_COUNT);
         return Stream.concat(spreadCandidates, streamCandidates(holders, sequenceNumber, minZoneCount))
                 .filter(isEligible)
                 .findFirst();
+    }
+
+    /** Returns {@code targets}, given in the order of their choice, in the order of failover. The peers of a copyset come first in turn. */
+    List<String> orderTargets(List<String> targets, int sequenceNumber) {
+        return sequenceNumber / permutations.size() % 2 == 0 ? targets : targets.reversed();
     }
 
     /** Returns the zones of the members among {@code workers}. */
@@ -110,7 +141,7 @@ public final class Placement {
 
     /** Returns, in order of preference, the further workers with which {@code holders} can still reach {@code zoneCount} zones. */
     private Stream<String> streamCandidates(List<String> holders, int sequenceNumber, int zoneCount) {
-        List<String> permutation = permutations.get(Math.floorMod(sequenceNumber, PERMUTATION_COUNT));
+        List<String> permutation = permutations.get(Math.floorMod(sequenceNumber, permutations.size()));
         int anchor = holders.isEmpty() ? -1 : permutation.indexOf(holders.getFirst());
         long offset = Integer.toUnsignedLong((sequenceNumber + 31 * holders.hashCode()) * 0x9E3779B9) >>> 8;
         Stream<String> substitutes = IntStream.range(0, permutation.size())
@@ -133,13 +164,15 @@ public final class Placement {
         return IntStream.range(1, size).mapToObj(step -> permutation.get(start + (anchor - start + step) % size));
     }
 
-    private List<String> interleaveStrata(List<String> workers, Random random) {
+    private List<String> interleaveStrata(List<String> workers, StrataOrder order) {
+        Random random = new Random(order.seed);
         String[] interleaved = new String[workers.size()];
         int start = 0;
         for (int stratumIndex = 0; stratumIndex < replicaCount; stratumIndex++) {
             int size = Math.ceilDiv(workers.size() - stratumIndex, replicaCount);
             List<String> stratum = new ArrayList<>(workers.subList(start, start + size));
             Collections.shuffle(stratum, random);
+            Collections.rotate(stratum, order.rotation * (stratumIndex + 1));
             for (int index = 0; index < size; index++) {
                 interleaved[index * replicaCount + stratumIndex] = stratum.get(index);
             }
@@ -182,4 +215,7 @@ public final class Placement {
                         .sum()
                 / Math.max(1, workers.size());
     }
+
+    /** Each stratum is shuffled, and then rotated by its own multiple of {@code rotation}, so orders with one seed repeat few pairs of workers. */
+    private record StrataOrder(int seed, int rotation) {}
 }

@@ -25,6 +25,9 @@ public final class ReplicaReconciler {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final int FETCH_CONCURRENCY = 2;
 
+    /** A pass visits every file, so passes are spaced to take about 1% of a core at most. */
+    private static final int FILES_PER_INTERVAL = 2000;
+
     private final NodeContext node;
     private final BlobStore store;
     private final BlobTransfer transfer;
@@ -50,7 +53,13 @@ public final class ReplicaReconciler {
         // The first heartbeat must not report a full disk for lack of a measurement.
         Tasks.tryAction("Reconciling files", this::reconcileFiles);
         Tasks tasks = node.tasks();
-        tasks.repeatWhile("Reconciling files", () -> true, INTERVAL, this::reconcileFiles);
+        tasks.repeatWhile("Reconciling files", () -> true, INTERVAL, () -> {
+            reconcileFiles();
+            int extraIntervalCount = assignment.assignedBlobs().size() / FILES_PER_INTERVAL;
+            if (extraIntervalCount > 0) {
+                tasks.sleep(INTERVAL.multipliedBy(extraIntervalCount));
+            }
+        });
         tasks.repeatWhile("Fetching replicas", () -> true, INTERVAL, this::fetchMissingBlobs);
         new Scrubber(node, store, manifests).start();
     }

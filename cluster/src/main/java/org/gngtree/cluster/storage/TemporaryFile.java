@@ -5,14 +5,16 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.io.BlockOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link BlobStore} that is being written, or scratch data that needs no durability. One thread writes it. */
 public final class TemporaryFile implements AutoCloseable {
-    private static final int BUFFER_BYTES = 1 << 20;
 
     private final Disk disk;
     private final Scheduler scheduler;
@@ -20,6 +22,7 @@ public final class TemporaryFile implements AutoCloseable {
     private final IntactFiles intactFiles;
     private final Disk.WritableFile file;
     private final CRC32C checksum = new CRC32C();
+    private @Nullable BlockOutputStream output;
     private long size;
 
     TemporaryFile(Disk disk, Scheduler scheduler, String temporaryName, IntactFiles intactFiles) {
@@ -33,6 +36,7 @@ public final class TemporaryFile implements AutoCloseable {
     /** Appends the remaining bytes of {@code source}. */
     public void appendBytes(ByteBuffer source) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            checksum.update(source.duplicate());
             writeBytes(source);
             return true;
         });
@@ -41,11 +45,35 @@ public final class TemporaryFile implements AutoCloseable {
     /** Appends what {@code writer} writes. */
     public <T> T writeContents(Scheduler.WorkClass workClass, FileWriter<T> writer) {
         return scheduler.runWork(workClass, () -> {
-            BlockStream output = new BlockStream();
-            T result = writer.writeFile(output);
-            output.drainBuffer();
-            return result;
+            try {
+                T result = writer.writeFile(getOutput());
+                finishOutput();
+                return result;
+            } finally {
+                discardOutput();
+            }
         });
+    }
+
+    /** Returns a stream that appends until {@link #finishOutput} is called. Use both within one unit of work. */
+    public OutputStream getOutput() {
+        if (output == null) {
+            output = new BlockOutputStream(this::writeBytes);
+        }
+        return new CheckedOutputStream(output, checksum);
+    }
+
+    /** Appends the bytes that the stream has buffered, and releases its buffer. */
+    public void finishOutput() throws IOException {
+        getOutput().flush();
+        discardOutput();
+    }
+
+    private void discardOutput() {
+        if (output != null) {
+            output.close();
+            output = null;
+        }
     }
 
     /** Opens the bytes written so far for reads that bypass the page cache. Call it from a unit of work. */
@@ -79,6 +107,7 @@ public final class TemporaryFile implements AutoCloseable {
 
     @Override
     public void close() {
+        discardOutput();
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
             file.close();
             disk.deleteFile(temporaryName);
@@ -87,42 +116,13 @@ public final class TemporaryFile implements AutoCloseable {
     }
 
     private void writeBytes(ByteBuffer source) throws IOException {
-        ByteBuffer written = source.duplicate();
+        size += source.remaining();
         file.appendBytes(source);
-        size += written.remaining();
-        checksum.update(written);
     }
 
     /** Writes to a stream that it does not close. */
     @FunctionalInterface
     public interface FileWriter<T> {
         T writeFile(OutputStream output) throws IOException;
-    }
-
-    /** Unlike a BufferedOutputStream, it writes only full buffers, so that all appends but the last are whole blocks. */
-    private final class BlockStream extends OutputStream {
-        private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-
-        @Override
-        public void write(int value) throws IOException {
-            write(new byte[] {(byte) value}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] bytes, int offset, int length) throws IOException {
-            for (int copiedCount = 0; copiedCount < length; ) {
-                int count = Math.min(length - copiedCount, buffer.remaining());
-                buffer.put(bytes, offset + copiedCount, count);
-                copiedCount += count;
-                if (!buffer.hasRemaining()) {
-                    drainBuffer();
-                }
-            }
-        }
-
-        void drainBuffer() throws IOException {
-            writeBytes(buffer.flip());
-            buffer.clear();
-        }
     }
 }

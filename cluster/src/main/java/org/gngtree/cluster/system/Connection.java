@@ -86,10 +86,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
             newChannel.close();
             return;
         }
-        // Two reads per turn keep a pass over 1,000 busy connections well below the liveness timeout.
+        // One read per turn keeps a pass over 1,000 busy connections well below the liveness timeout.
         newChannel
                 .config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 2048, 128 << 10).maxMessagesPerRead(2));
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(2048, 2048, FrameWriter.BUFFER_BYTES).maxMessagesPerRead(1));
         newChannel.pipeline().addLast(reader, this);
         scheduleTick();
     }

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.io.AppendableFile;
+import org.gngtree.core.io.DirectChannel;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.io.FileByteSource;
 
@@ -33,7 +35,7 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public WritableFile createFile(String name) throws IOException {
-        return new AppendableFile(resolveFile(name), blockBytes);
+        return new NewFile(resolveFile(name), blockBytes);
     }
 
     @Override
@@ -87,5 +89,11 @@ public final class DirectoryDisk implements Disk {
             throw new IOException("file name '%s' is not an entry of directory %s".formatted(name, directory));
         }
         return file;
+    }
+
+    private static final class NewFile extends AppendableFile implements WritableFile {
+        NewFile(Path path, long blockBytes) throws IOException {
+            super(path, blockBytes);
+        }
     }
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * buffer and therefore a system call.
  */
 final class FrameWriter {
-    static final int BUFFER_BYTES = 128 << 10;
+    /** Each write ends with a partial packet and wakes the peer, so small buffers cost processor time on both sides. */
+    static final int BUFFER_BYTES = 512 << 10;
 
     private final Deque<Frame> queue = new ArrayDeque<>();
     private final AtomicLong queuedBytes;
@@ -27,7 +28,7 @@ final class FrameWriter {
     /** The bytes of the first frame's payload that are already written, or -1 before its header is written. */
     private int payloadOffset = -1;
 
-    /** Creates a writer that counts the payloads in its queue in {@code queuedBytes}. */
+    /** Creates a writer that counts the payloads in its queue, and its unsent buffer, in {@code queuedBytes}. */
     FrameWriter(AtomicLong queuedBytes) {
         this.queuedBytes = queuedBytes;
     }
@@ -81,7 +82,11 @@ final class FrameWriter {
 
     private void writeBuffer(Channel target) {
         try {
-            target.writeAndFlush(fillBuffer(target)).addListener(result -> {
+            ByteBuf buffer = fillBuffer(target);
+            int byteCount = buffer.readableBytes();
+            queuedBytes.addAndGet(byteCount);
+            target.writeAndFlush(buffer).addListener(result -> {
+                queuedBytes.addAndGet(-byteCount);
                 writing = false;
                 if (result.isSuccess()) {
                     scheduleWrite();

@@ -21,9 +21,9 @@ import org.gngtree.cluster.runtime.Scheduler;
  * The production scheduler: the system clock, virtual threads and one platform thread pool per work class. An exception
  * that ends a thread goes to the default uncaught exception handler of the process.
  *
- * <p>Each class of queries has a reserved share of the cores, which it uses at the normal priority. Beyond that it runs on threads
- * with about the weight of the build threads, and the operating system divides the rest. No class can therefore starve another, and
- * each can use what the others leave. See journal/processor-shares.md.
+ * <p>Each class of queries has a reserved share of the cores, which it uses at the normal priority. Beyond that, and while the
+ * {@link BackgroundReservation} is not satisfied, it runs on threads with about the weight of the build threads, and the operating system
+ * divides the rest. No class can therefore starve another, and each can use what the others leave. See journal/processor-shares.md.
  */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
     private static final int DISK_THREAD_COUNT = 16;
@@ -43,12 +43,13 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final ThreadFactory virtualThreads =
             Thread.ofVirtual().name("task-", 0).factory();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
+    private final BackgroundReservation backgroundReservation;
     private final QueryPool queryPool;
     private final QueryPool expensiveQueryPool;
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
     private final ExecutorService sourcePool =
-            Executors.newCachedThreadPool(createLowPriorityFactory("source", ThreadPriority.BACKGROUND_NICE_VALUE));
+            Executors.newCachedThreadPool(createLowPriorityFactory("source", ThreadPriority::lowerToBackground));
     private final ExecutorService backgroundPool;
     private long usageNanoTime = System.nanoTime();
     private double idleSeconds;
@@ -59,11 +60,12 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     SystemScheduler(int coreCount) {
         this.coreCount = coreCount;
+        backgroundReservation = new BackgroundReservation(coreCount, ThreadPriority::sampleBackgroundUsage);
         queryPool = new QueryPool("query", QUERY_SHARE);
         expensiveQueryPool = new QueryPool("expensive", EXPENSIVE_QUERY_SHARE);
         // The extra thread computes while another waits for a direct read or write.
         backgroundPool = Executors.newFixedThreadPool(
-                coreCount + 1, createLowPriorityFactory("background", ThreadPriority.BACKGROUND_NICE_VALUE));
+                coreCount + 1, createLowPriorityFactory("background", ThreadPriority::lowerToBackground));
         timer.setRemoveOnCancelPolicy(true);
         timer.prestartCoreThread();
     }
@@ -159,10 +161,10 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 
-    private static ThreadFactory createLowPriorityFactory(String name, int niceValue) {
+    private static ThreadFactory createLowPriorityFactory(String name, Runnable priorityChange) {
         ThreadFactory factory = createThreadFactory(name);
         return task -> factory.newThread(() -> {
-            ThreadPriority.lowerPriority(niceValue);
+            priorityChange.run();
             task.run();
         });
     }
@@ -178,7 +180,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             reservation = new ProcessorReservation(share * coreCount, System::nanoTime);
             reservedThreads = Executors.newFixedThreadPool(threadCount, createThreadFactory(name));
             excessThreads = Executors.newFixedThreadPool(
-                    threadCount, createLowPriorityFactory(name + "-excess", ThreadPriority.EXCESS_QUERY_NICE_VALUE));
+                    threadCount, createLowPriorityFactory("excess-" + name, ThreadPriority::lowerToExcessQuery));
         }
 
         <T> CompletableFuture<Outcome<T>> submitWork(Work<T> work) {
@@ -187,10 +189,12 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                 try {
                     return work.run();
                 } finally {
-                    reservation.chargeNanos(getThreadCpuNanos() - startCpuNanos);
+                    long cpuNanos = getThreadCpuNanos() - startCpuNanos;
+                    reservation.chargeNanos(cpuNanos);
+                    backgroundReservation.chargeSearchNanos(cpuNanos);
                 }
             };
-            return reservation.hasCredit()
+            return reservation.hasCredit() && backgroundReservation.isSatisfied()
                     ? CompletableFuture.supplyAsync(() -> Outcome.capture(chargedWork), reservedThreads)
                     : submitAtLowPriority(excessThreads, chargedWork);
         }

@@ -21,14 +21,16 @@ public final class ThreadPriority {
     /** A fifth of the normal weight: messages and reserved queries preempt a build, but a flood of them does not stop it. */
     static final int BACKGROUND_NICE_VALUE = 7;
 
-    /** Two fifths of the weight of a build thread, because more search threads run at the same time. */
-    static final int EXCESS_QUERY_NICE_VALUE = 11;
+    /** A quarter of the weight of a build thread, because more search threads run at the same time. */
+    static final int EXCESS_QUERY_NICE_VALUE = 13;
 
     /**
      * Nice values by prefix of the thread name. They let queries preempt these threads, which weigh at least as much as a
      * build thread. The optimizing compiler otherwise takes half of a single core from queries for minutes.
      */
     private static final Map<String, Integer> SERVICE_NICE_VALUES = Map.of("C2 Compiler", 7, "bulk-io-", 5);
+
+    private static final BackgroundThreads BACKGROUND_THREADS = new BackgroundThreads();
 
     private ThreadPriority() {}
 
@@ -39,7 +41,7 @@ public final class ThreadPriority {
                 String name = readThreadName(thread);
                 SERVICE_NICE_VALUES.forEach((prefix, niceValue) -> {
                     if (name.startsWith(prefix)) {
-                        setNiceValue(Integer.parseInt(thread.getFileName().toString()), niceValue);
+                        addBackgroundThread(thread, niceValue);
                     }
                 });
             }
@@ -49,12 +51,30 @@ public final class ThreadPriority {
     }
 
     /**
-     * Lowers the priority of the calling thread. This is irreversible without privileges, and threads that the
-     * caller starts inherit it. On other systems than Linux {@code setpriority} affects the whole process, so the
-     * method does nothing there.
+     * Gives the calling thread the priority of builds. This is irreversible without privileges, and threads that the caller starts
+     * inherit it. Does nothing on other systems than Linux.
      */
-    static void lowerPriority(int niceValue) {
-        setNiceValue(CALLER, niceValue);
+    static void lowerToBackground() {
+        try {
+            addBackgroundThread(Path.of("/proc/thread-self").toRealPath(), BACKGROUND_NICE_VALUE);
+        } catch (IOException exception) {
+            LOGGER.debug("cannot identify the calling thread", exception);
+        }
+    }
+
+    /** Like {@link #lowerToBackground}, for searches beyond their share. */
+    static void lowerToExcessQuery() {
+        setNiceValue(CALLER, EXCESS_QUERY_NICE_VALUE);
+    }
+
+    /** Samples the threads of builds, of bulk transfers and of the compiler. */
+    static BackgroundReservation.Usage sampleBackgroundUsage() {
+        return BACKGROUND_THREADS.sampleUsage();
+    }
+
+    private static void addBackgroundThread(Path threadDirectory, int niceValue) {
+        BACKGROUND_THREADS.addThread(threadDirectory);
+        setNiceValue(Integer.parseInt(threadDirectory.getFileName().toString()), niceValue);
     }
 
     /** Returns an empty name if the thread has ended. */
@@ -66,6 +86,7 @@ public final class ThreadPriority {
         }
     }
 
+    /** On other systems than Linux, {@code setpriority} would affect the whole process. */
     private static void setNiceValue(int threadId, int niceValue) {
         if (!"Linux".equals(System.getProperty("os.name"))) {
             return;

@@ -70,7 +70,7 @@ record IndexChecker(NodeContext node, BlobStore store, InputRows inputRows) {
             ids.put(root.firstRow(), index.getIds(root.firstRow(), root.rowCount()));
         }
         Map<Integer, RowBlock> rows = new TreeMap<>();
-        if (store.listIntactNames().contains(rowsName)) {
+        if (store.isIntact(rowsName)) {
             Tasks.tryAction(
                     "Reading " + rowsName,
                     () -> store.streamBlob(rowsName, Scheduler.WorkClass.BACKGROUND, source -> {

@@ -32,6 +32,7 @@ import org.gngtree.cluster.storage.ChunkReader;
 import org.gngtree.cluster.storage.InputCheck;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.shard.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +93,9 @@ public final class VersionVerifier {
         Map<String, List<String>> usableReplicas = checkReplicas(blobs, damagedReplicas);
         List<String> problems = new ArrayList<>(describeLostFiles(usableReplicas));
         if (problems.isEmpty()) {
-            Function<String, List<String>> replicaFunction =
-                    name -> node.peers().orderByHealth(usableReplicas.getOrDefault(name, List.of()));
+            Function<String, List<String>> replicaFunction = name -> node.peers()
+                    .orderByHealth(
+                            appendNewReplicas(catalog.requireBlob(name), usableReplicas.getOrDefault(name, List.of())));
             new Scatter<String, StringList>(
                             node.scheduler(),
                             STRAGGLER_POLICY,
@@ -124,6 +126,18 @@ public final class VersionVerifier {
                 damagedReplicas.stream().limit(MAX_PROBLEM_COUNT).toList());
     }
 
+    /** Omits surplus replicas, which are listed before they are copied. */
+    private static Stream<String> streamRequiredReplicas(Blob blob) {
+        return blob.replicas().stream().limit(Placement.MAX_REPLICA_COUNT);
+    }
+
+    /** A file can move while a long verification runs. */
+    private List<String> appendNewReplicas(Blob blob, List<String> checkedReplicas) {
+        Stream<String> newReplicas = node.getCatalog().blobs().getOrDefault(blob.name(), blob).replicas().stream()
+                .filter(worker -> streamRequiredReplicas(blob).noneMatch(worker::equals));
+        return Stream.concat(checkedReplicas.stream(), newReplicas).distinct().toList();
+    }
+
     /** Returns the replicas of each blob that were not found damaged, and describes the others in {@code damaged}. */
     private Map<String, List<String>> checkReplicas(List<Blob> blobs, List<String> damaged) {
         Map<String, List<Blob>> blobsByWorker = new TreeMap<>();
@@ -141,10 +155,9 @@ public final class VersionVerifier {
                 blobsByWorker.keySet(),
                 worker -> node.peers()
                         .callNode(worker, CHECK_FILES, new BlobList(blobsByWorker.getOrDefault(worker, List.of()))));
-        replies.forEach((worker, reply) -> reply.values().forEach(name -> {
-            damaged.add(name + " on " + worker);
-            Objects.requireNonNull(usableReplicas.get(name)).remove(worker);
-        }));
+        replies.forEach((worker, reply) -> reply.values()
+                .forEach(
+                        name -> Objects.requireNonNull(usableReplicas.get(name)).remove(worker)));
         // The later steps read shards and chunks again, and fail by themselves if no replica is reachable.
         usableReplicas.forEach((name, replicas) -> {
             if (BlobKind.LABELS.matchesName(name)
@@ -155,7 +168,37 @@ public final class VersionVerifier {
                         "file " + name + " cannot be verified, because " + replicas + " did not reply");
             }
         });
+        List<Blob> movedBlobs = reportDamage(blobs, usableReplicas, damaged);
+        if (!movedBlobs.isEmpty()) {
+            usableReplicas.putAll(checkReplicas(movedBlobs, damaged));
+        }
         return usableReplicas;
+    }
+
+    /**
+     * Describes the failed replicas in {@code damaged}, except surplus ones. Returns the current state of
+     * the blobs whose failed replica has been dropped since.
+     */
+    private List<Blob> reportDamage(List<Blob> blobs, Map<String, List<String>> usableReplicas, List<String> damaged) {
+        List<Blob> failedBlobs = blobs.stream()
+                .filter(blob -> !blob.replicas().equals(usableReplicas.get(blob.name())))
+                .toList();
+        Catalog latest =
+                failedBlobs.isEmpty() ? node.getCatalog() : node.catalogClient().readLatest();
+        List<Blob> movedBlobs = new ArrayList<>();
+        for (Blob blob : failedBlobs) {
+            List<String> failedWorkers = new ArrayList<>(blob.replicas());
+            failedWorkers.removeAll(usableReplicas.getOrDefault(blob.name(), List.of()));
+            Blob current = latest.blobs().getOrDefault(blob.name(), blob);
+            if (current.replicas().containsAll(failedWorkers)) {
+                streamRequiredReplicas(blob)
+                        .filter(failedWorkers::contains)
+                        .forEach(worker -> damaged.add(blob.name() + " on " + worker));
+            } else {
+                movedBlobs.add(current);
+            }
+        }
+        return movedBlobs;
     }
 
     /** Has the leader restore the lost chunks first, so that the descriptions name the ids that remain missing. */

@@ -96,7 +96,7 @@ class ScatterTest {
     }
 
     @Test
-    void wideScatterRepeatsRefusedCallsOnlyWithinTheBudget() {
+    void refusalsByMoreThanTwoNodesNeedTheBudget() {
         Scatter<Integer, Integer> scatter = new Scatter<>(
                 (node, items) -> node.startsWith("first")
                         ? CompletableFuture.failedFuture(new ApiException(ErrorCode.OVERLOADED, "refused"))
@@ -105,11 +105,40 @@ class ScatterTest {
                 HedgePolicy.BUILD,
                 item -> List.of("first-" + item, "second-" + item));
         AtomicInteger budget = new AtomicInteger(ITEMS.size());
-        scatter.limitHedging(() -> budget.getAndDecrement() > 0);
+        scatter.limitSubstitutes(() -> budget.getAndDecrement() > 0);
 
         assertThat(scatter.collectReplies(ITEMS)).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThatThrownBy(() -> scatter.collectReplies(ITEMS)).hasMessage("refused");
         assertThat(scatter.collectReplies(List.of(7))).containsExactly(7);
+        assertThat(scatter.collectReplies(List.of(7, 8))).containsExactlyInAnyOrder(7, 8);
+        assertThatThrownBy(() -> scatter.collectReplies(List.of(7, 8, 9))).hasMessage("refused");
+    }
+
+    @Test
+    void failoverNeedsNoBudget() {
+        Scatter<Integer, String> scatter =
+                new Scatter<>(scheduler, POLICY, _ -> List.of("down", "silent", "healthy"), (node, _) -> {
+                    if (node.equals("down") || (node.equals("silent") && endOfTest.join())) {
+                        throw createUnreachableError();
+                    }
+                    return node;
+                });
+
+        assertThat(scatter.limitSubstitutes(() -> false).collectReplies(ITEMS)).containsExactly("healthy");
+    }
+
+    @Test
+    void repeatsARefusedCallWhileHedgingIsPostponed() {
+        Scatter<Integer, String> scatter =
+                new Scatter<>(scheduler, HedgePolicy.BUILD, _ -> List.of("first", "second"), (node, _) -> {
+                    if (node.equals("first")) {
+                        throw new ApiException(ErrorCode.OVERLOADED, "refused");
+                    }
+                    return node;
+                });
+
+        assertThat(scatter.postponeHedgingWhile(() -> true).collectReplies(ITEMS))
+                .containsExactly("second");
     }
 
     @Test

@@ -73,7 +73,7 @@ class BlobStoreTest {
     void runtimeExceptionOfTheReaderClosesTheFile() {
         List<ByteSource> sources = new ArrayList<>();
 
-        assertThatThrownBy(() -> store.openBlob(blob.name(), Scheduler.WorkClass.DISK, source -> {
+        assertThatThrownBy(() -> store.readBlob(blob.name(), Scheduler.WorkClass.DISK, source -> {
                     sources.add(source);
                     throw new IllegalStateException("reader failed");
                 }))

@@ -108,16 +108,37 @@ class PlacementTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"39, 3", "40, 1", "40, 3", "400, 1", "400, 3"})
+    void spreadsTheSecondReplicasOfEightIndexFilesOverAtLeastSixWorkers(int workerCount, int zoneCount) {
+        Placement placement = Placement.createForIndexFiles(createWorkers(workerCount, zoneCount), workerCount);
+
+        for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
+            Set<String> secondReplicas = new HashSet<>();
+            for (int number = 0; number < 8; number++) {
+                List<String> holders = placeBlob(placement, "worker-" + workerIndex, number);
+                secondReplicas.add(
+                        placement.orderTargets(holders.subList(1, 3), number).getFirst());
+            }
+            assertThat(secondReplicas).hasSizeGreaterThanOrEqualTo(6);
+        }
+    }
+
+    private static List<String> placeBlob(Placement placement, String firstHolder, int sequenceNumber) {
+        List<String> holders = new ArrayList<>(List.of(firstHolder));
+        while (!placement.isSufficient(holders)) {
+            holders.add(placement
+                    .chooseTarget(holders, sequenceNumber, name -> true)
+                    .orElseThrow());
+        }
+        return holders;
+    }
+
     private static List<Set<String>> placeTwoBlobsPerWorker(int workerCount, int zoneCount) {
         Placement placement = new Placement(createWorkers(workerCount, zoneCount), workerCount);
         List<Set<String>> copysets = new ArrayList<>();
         for (int blobIndex = 0; blobIndex < 2 * workerCount; blobIndex++) {
-            List<String> holders = new ArrayList<>(List.of("worker-" + blobIndex / 2));
-            while (!placement.isSufficient(holders)) {
-                holders.add(
-                        placement.chooseTarget(holders, blobIndex, name -> true).orElseThrow());
-            }
-            copysets.add(Set.copyOf(holders));
+            copysets.add(Set.copyOf(placeBlob(placement, "worker-" + blobIndex / 2, blobIndex)));
         }
         return copysets;
     }

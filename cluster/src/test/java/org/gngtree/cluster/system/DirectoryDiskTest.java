@@ -8,10 +8,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.AlignedBuffer;
+import org.gngtree.core.io.BlockOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +71,37 @@ class DirectoryDiskTest {
                     .isInstanceOf(CorruptDataException.class);
         }
         assertThat(directory.resolve("file")).hasBinaryContent(contents);
+    }
+
+    @Test
+    void visitsWholeUnitsOfWhatABlockStreamWrote() throws IOException {
+        Disk disk = new DirectoryDisk(directory);
+        byte[] contents = new byte[3 * AlignedBuffer.CAPACITY_BYTES + 70_001];
+        new Random(3).nextBytes(contents);
+        try (Disk.WritableFile file = disk.createFile("file");
+                BlockOutputStream output = new BlockOutputStream(file::appendBytes)) {
+            // The first flush leaves the file's size unaligned for the later buffers.
+            int firstLength = AlignedBuffer.CAPACITY_BYTES + 5;
+            output.write(contents, 0, firstLength);
+            output.flush();
+            output.write(contents, firstLength, contents.length - firstLength);
+            output.flush();
+        }
+        int start = 37;
+        int unitSize = 1028;
+        for (ByteSource source : List.of(disk.openUncached("file"), disk.openFile("file"))) {
+            try (source) {
+                ByteBuffer actual = ByteBuffer.allocate(contents.length - start);
+                source.visitPieces(start, contents.length, unitSize, (position, piece) -> {
+                    assertThat(position).isEqualTo(start + actual.position());
+                    assertThat(actual.position() % unitSize).isZero();
+                    actual.put(piece);
+                });
+                assertThat(actual.flip()).isEqualTo(ByteBuffer.wrap(contents, start, contents.length - start));
+                assertThatThrownBy(() -> source.visitPieces(start, contents.length + 1L, unitSize, (_, _) -> {}))
+                        .isInstanceOf(CorruptDataException.class);
+            }
+        }
     }
 
     @Test

@@ -1,9 +1,15 @@
 package org.gngtree.core.cells;
 
 import java.io.IOException;
+import java.util.List;
+import org.gngtree.core.filter.BoxBounds;
+import org.gngtree.core.filter.QueryCells;
 import org.gngtree.core.shard.IndexNode;
+import org.gngtree.core.shard.IndexSegment;
+import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.SegmentSpan;
 import org.gngtree.core.tree.Hyperbox;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the rows of one segment at a time that may be inside a box: first by the hyperboxes of its leaves, and then by the groups of a
@@ -13,19 +19,10 @@ public final class BoxFilter {
     /** The rows of a checksummed block of a column. */
     static final int TILE_ROW_COUNT = 1024;
 
-    /** A leaf's hyperbox costs about as many cache misses as its cells, so testing it pays only if it excludes most leaves. */
-    private static final double MAX_UNDECIDED_LEAF_SHARE = 0.25;
-
-    /** The leaves of one in this many segments are tested regardless, to keep that share up to date. */
-    private static final int LEAF_SAMPLE_INTERVAL = 32;
-
     private final Hyperbox box;
     private final GroupScanner scanner;
 
-    /** The axes on which the box does not contain the subtree of the current segment. */
-    private final int[] boundedAxes;
-
-    private int boundedAxisCount;
+    private final QueryCells queryCells;
     private Hyperbox subtreeBox;
 
     /** The rows from {@link #firstRow} that may be inside the box, and those that certainly are. */
@@ -35,65 +32,59 @@ public final class BoxFilter {
     private int firstRow;
     private int endRow;
     private boolean needsCells;
-    private boolean testsLeaves;
-    private int segmentCount;
-    private long testedLeafCount;
-    private long undecidedLeafCount;
 
     /** If {@code box} is inverted on any axis, it intersects no node and no segment may be started. */
     public BoxFilter(Hyperbox box) {
         this.box = box;
         subtreeBox = box;
         scanner = new GroupScanner(box);
-        boundedAxes = new int[box.lower().length];
+        queryCells = new QueryCells(box.lower().length);
     }
 
-    /** Starts a segment with no rows selected. */
-    public void startSegment(Hyperbox enclosingBox, SegmentSpan span) {
-        if (!enclosingBox.equals(subtreeBox)) {
-            subtreeBox = enclosingBox;
-            boundedAxisCount = 0;
-            for (int axis = 0; axis < boundedAxes.length; axis++) {
-                boundedAxes[boundedAxisCount] = axis;
-                boundedAxisCount += containsRange(enclosingBox, axis) ? 0 : 1;
-            }
+    /** Starts a segment with the rows of the coded leaves that their hyperboxes and {@code idTest} do not exclude, and returns their number. */
+    public int startSegment(IndexSubtree subtree, SegmentSpan span, IdRangeTest idTest) {
+        if (!subtree.getRegion().box().equals(subtreeBox)) {
+            subtreeBox = subtree.getRegion().box();
+            queryCells.encodeQuery(box, subtreeBox, subtree.getGrid());
         }
         firstRow = span.firstRow();
         endRow = span.endRow();
         needsCells = false;
-        testsLeaves = segmentCount % LEAF_SAMPLE_INTERVAL == 0
-                || undecidedLeafCount <= MAX_UNDECIDED_LEAF_SHARE * testedLeafCount;
-        segmentCount++;
         undecidedRows.clearRows(endRow - firstRow);
         insideRows.clearRows(endRow - firstRow);
-    }
-
-    /** Returns whether {@link #addNode} tests hyperboxes in this segment. If not, inner nodes serve as well as their leaves. */
-    public boolean testsLeaves() {
-        return testsLeaves;
-    }
-
-    /** Selects the rows of {@code node} unless its hyperbox is found to exclude them, and returns their number. */
-    public int addNode(IndexNode node) {
-        boolean isContained = testsLeaves;
-        if (testsLeaves) {
-            testedLeafCount++;
-            for (int index = 0; index < boundedAxisCount; index++) {
-                int axis = boundedAxes[index];
-                if (box.lower()[axis] > node.box().upper()[axis]
-                        || box.upper()[axis] < node.box().lower()[axis]) {
-                    return 0;
-                }
-                isContained = isContained && containsRange(node.box(), axis);
-            }
-            undecidedLeafCount += isContained ? 0 : 1;
+        IndexSegment segment = subtree.getSegment(span);
+        // Reading a leaf's ids is a cache miss, which is needless if the whole subtree's are acceptable.
+        IndexNode root = subtree.getRoot();
+        boolean acceptsAllIds =
+                idTest.acceptsIds(root.minId(), root.minId()) && idTest.acceptsIds(root.maxId(), root.maxId());
+        int rowCount = 0;
+        for (int firstLeaf = 0; firstLeaf < segment.getCodedLeafCount(); firstLeaf += Long.SIZE) {
+            rowCount += selectLeaves(segment, firstLeaf, acceptsAllIds ? null : idTest);
         }
-        needsCells |= !isContained;
-        // A large leaf extends beyond the segment.
-        int start = Math.max(node.firstRow(), firstRow);
-        int end = Math.min(node.getEndRow(), endRow);
-        (isContained ? insideRows : undecidedRows).setRows(start - firstRow, end - firstRow);
-        return end - start;
+        return rowCount;
+    }
+
+    /** Tests up to 64 leaves, and returns the number of selected rows. */
+    private int selectLeaves(IndexSegment segment, int firstLeaf, @Nullable IdRangeTest idTest) {
+        List<IndexNode> nodes = segment.getCodedLeaves();
+        long allLeaves = -1L >>> Math.max(0, firstLeaf + Long.SIZE - segment.getCodedLeafCount());
+        long leaves = segment.getLeafBoxes().selectIntersecting(queryCells, firstLeaf, allLeaves);
+        long mayBeContained = segment.getLeafBoxes().selectContained(queryCells, firstLeaf, leaves);
+        int rowCount = 0;
+        for (; leaves != 0; leaves &= leaves - 1) {
+            int leaf = firstLeaf + Long.numberOfTrailingZeros(leaves);
+            if (idTest == null
+                    || idTest.acceptsIds(
+                            nodes.get(leaf).minId(), nodes.get(leaf).maxId())) {
+                boolean isContained = (mayBeContained & Long.lowestOneBit(leaves)) != 0
+                        && BoxBounds.containsBox(box, nodes.get(leaf).box());
+                needsCells |= !isContained;
+                int end = segment.getLeafEndRow(leaf) - firstRow;
+                (isContained ? insideRows : undecidedRows).setRows(end - segment.getLeafRowCount(leaf), end);
+                rowCount += segment.getLeafRowCount(leaf);
+            }
+        }
+        return rowCount;
     }
 
     /** Returns whether {@link CellFile#filterRows} must precede {@link #visitRows}. */
@@ -123,13 +114,16 @@ public final class BoxFilter {
 
     void filterGroup(CellGroup group) throws IOException {
         if (scanner.loadRows(group, undecidedRows, firstRow, endRow)
-                && scanner.filterRows(group, subtreeBox, boundedAxes, boundedAxisCount)) {
+                && scanner.filterRows(group, subtreeBox, queryCells.getAxes(), queryCells.getAxisCount())) {
             scanner.storeRows(group, undecidedRows, insideRows, firstRow);
         }
     }
 
-    private boolean containsRange(Hyperbox inner, int axis) {
-        return box.lower()[axis] <= inner.lower()[axis] && box.upper()[axis] >= inner.upper()[axis];
+    /** Excludes leaves by their ids. */
+    @FunctionalInterface
+    public interface IdRangeTest {
+        /** Returns whether a row with an id in the inclusive range can be a hit. */
+        boolean acceptsIds(long minId, long maxId);
     }
 
     /** Receives the rows of {@link #visitRows}. */

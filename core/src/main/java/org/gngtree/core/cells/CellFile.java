@@ -11,8 +11,8 @@ import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.SectionReader;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.shard.SubtreeSummary;
 
 /**
  * One byte per value of a shard, along the input axes and column by column, so that a box reads only its most selective axes. The codes
@@ -40,12 +40,12 @@ public final class CellFile implements Closeable {
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
         boolean isExact = shape.get() == 1;
-        List<SubtreeSummary> subtrees = expected.decodeSubtrees();
-        reader.extendSalt(CellFileWriter.computeContentKey(subtrees, isExact));
+        ShardShape shard = ShardShape.fromSummaries(expected.decodeSubtrees());
+        reader.extendSalt(CellFileWriter.computeContentKey(shard, isExact));
         List<CellGroup> groups = new ArrayList<>();
         ByteSource columns = source.mapContents();
         int firstRow = 0;
-        for (int rowCount : CellFileWriter.divideRows(subtrees, dimension)) {
+        for (int rowCount : CellFileWriter.divideRows(shard.sections(), dimension)) {
             CellGrid grid = CellGrid.fromBytes(reader.readFrame(), dimension);
             BlockLayout firstColumn = reader.skipRecords(Long.SIZE, Math.ceilDiv(rowCount, Long.SIZE));
             reader.skipBytes(

@@ -11,15 +11,15 @@ import org.gngtree.core.codes.SegmentDecoder;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowReader;
+import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
-import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.shard.IndexSegment;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.SegmentSpan;
 import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.shard.SubtreeSummary;
 import org.gngtree.core.tree.Subtree;
 
 /**
@@ -46,12 +46,11 @@ public final class CellFileWriter {
     private int groupRowCount;
     private int rowCount;
 
-    private CellFileWriter(OutputStream output, String instanceId, ShardSummary summary, boolean isExact)
+    private CellFileWriter(OutputStream output, String instanceId, ShardShape shape, boolean isExact)
             throws IOException {
-        List<SubtreeSummary> subtrees = summary.decodeSubtrees();
         this.isExact = isExact;
-        dimension = subtrees.getFirst().region().box().lower().length;
-        int[] rowCounts = divideRows(subtrees, dimension);
+        dimension = shape.dimension();
+        int[] rowCounts = divideRows(shape.sections(), dimension);
         groupRowCounts = Arrays.stream(rowCounts).iterator();
         int capacity = Math.ceilDiv(Arrays.stream(rowCounts).max().orElseThrow(), Long.SIZE) * Long.SIZE;
         values = new float[capacity * dimension];
@@ -61,36 +60,37 @@ public final class CellFileWriter {
         writer = new SectionWriter(output, createHeader(instanceId));
         writer.writeFrame(Buffers.encode(
                 Integer.BYTES + 1, buffer -> buffer.putInt(dimension).put((byte) (isExact ? 1 : 0))));
-        writer.extendSalt(computeContentKey(subtrees, isExact));
+        writer.extendSalt(computeContentKey(shape, isExact));
     }
 
-    /** Writes the exact cells of a shard that has just been built. */
+    /** Starts a file of exact cells, which is complete once the returned sink has received all rows of {@code shape} in index order. */
+    public static RowSink createSink(OutputStream output, String instanceId, ShardShape shape) throws IOException {
+        CellFileWriter file = new CellFileWriter(output, instanceId, shape, true);
+        return rows -> file.addRows(rows.getValues(), rows.getRowCount());
+    }
+
+    /** Writes the exact cells of a shard in memory. */
     public static void writeFromSubtrees(
             OutputStream output, String instanceId, ShardSummary summary, List<Subtree> subtrees) throws IOException {
-        CellFileWriter file = new CellFileWriter(output, instanceId, summary, true);
-        for (Subtree subtree : subtrees) {
-            for (int row : subtree.rowOrder()) {
-                file.addRow(subtree.rows().getValues(), row * file.dimension, 0);
-            }
-        }
+        Subtree.streamLeaves(
+                subtrees, createSink(output, instanceId, ShardShape.fromSummaries(summary.decodeSubtrees())));
     }
 
     /** Writes the same bytes as {@link #writeFromSubtrees}, from the shard's stored rows. */
     public static void writeFromRows(OutputStream output, String instanceId, ShardSummary summary, RowReader rows)
             throws IOException {
-        CellFileWriter file = new CellFileWriter(output, instanceId, summary, true);
+        RowSink sink = createSink(output, instanceId, ShardShape.fromSummaries(summary.decodeSubtrees()));
         for (int firstRow = 0; firstRow < summary.getRowCount(); firstRow += BoxFilter.TILE_ROW_COUNT) {
             RowBlock block = rows.readRows(
                     firstRow, new long[(int) Math.min(BoxFilter.TILE_ROW_COUNT, summary.getRowCount() - firstRow)]);
-            for (int row = 0; row < block.getRowCount(); row++) {
-                file.addRow(block.getValues(), row * file.dimension, 0);
-            }
+            sink.addRows(block);
         }
     }
 
     /** Writes the cells of the points that the codes of {@code shard} decode to, and each point's error. */
     public static void writeFromCodes(OutputStream output, String instanceId, ShardIndex shard) throws IOException {
-        CellFileWriter file = new CellFileWriter(output, instanceId, shard.getSummary(), false);
+        CellFileWriter file = new CellFileWriter(
+                output, instanceId, ShardShape.fromSummaries(shard.getSummary().decodeSubtrees()), false);
         for (IndexSubtree subtree : shard.getSubtrees()) {
             file.addSpan(subtree, subtree.getSpan());
         }
@@ -105,14 +105,12 @@ public final class CellFileWriter {
         return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
     }
 
-    static long computeContentKey(List<SubtreeSummary> subtrees, boolean isExact) {
-        return subtrees.stream()
-                .mapToLong(subtree -> Buffers.wrap(subtree.hash()).getLong())
-                .reduce(isExact ? 1 : 0, Hashes::combine);
+    static long computeContentKey(ShardShape shape, boolean isExact) {
+        return shape.computeContentKey(isExact ? 1 : 0);
     }
 
     /** Returns the row count of each group. Groups end with subtrees, so that their rows are similar, but small subtrees join the next. */
-    static int[] divideRows(List<SubtreeSummary> subtrees, int dimension) {
+    static int[] divideRows(List<ShardShape.Section> subtrees, int dimension) {
         IntStream.Builder rowCounts = IntStream.builder();
         int pendingRowCount = 0;
         for (int index = 0; index < subtrees.size(); index++) {
@@ -145,22 +143,31 @@ public final class CellFileWriter {
         SegmentDecoder decoder = codes == null ? null : new SegmentDecoder(codes);
         for (int row = span.firstRow(); row < span.endRow(); row++) {
             if (decoder != null && segment.countCodes(row, row + 1) > 0) {
-                addRow(decoder.decodeNextRow(), 0, decoder.getError());
+                addRow(decoder.decodeNextRow(), decoder.getError());
             } else {
                 // The index holds the values of this row, so no search reads its cells.
-                addRow(span.nodes().getFirst().box().lower(), 0, Double.POSITIVE_INFINITY);
+                addRow(span.nodes().getFirst().box().lower(), Double.POSITIVE_INFINITY);
             }
         }
     }
 
-    private void addRow(float[] source, int offset, double error) throws IOException {
-        if (rowCount == 0) {
-            groupRowCount = groupRowCounts.nextInt();
-        }
-        System.arraycopy(source, offset, values, rowCount * dimension, dimension);
-        errors[rowCount++] = error;
-        if (rowCount == groupRowCount) {
-            writeGroup();
+    private void addRow(float[] row, double error) throws IOException {
+        errors[rowCount] = error;
+        addRows(row, 1);
+    }
+
+    private void addRows(float[] source, int sourceRowCount) throws IOException {
+        for (int row = 0; row < sourceRowCount; ) {
+            if (rowCount == 0) {
+                groupRowCount = groupRowCounts.nextInt();
+            }
+            int count = Math.min(sourceRowCount - row, groupRowCount - rowCount);
+            System.arraycopy(source, row * dimension, values, rowCount * dimension, count * dimension);
+            row += count;
+            rowCount += count;
+            if (rowCount == groupRowCount) {
+                writeGroup();
+            }
         }
     }
 
@@ -174,10 +181,11 @@ public final class CellFileWriter {
         }
         writer.writeFrame(grid.toBytes());
         for (byte[] column : columns) {
-            writer.writeRecords(
+            writer.writeBlocks(
                     Long.SIZE,
                     Math.ceilDiv(rowCount, Long.SIZE),
-                    (record, bytes, offset) -> System.arraycopy(column, record * Long.SIZE, bytes, offset, Long.SIZE));
+                    (record, count, bytes, offset) ->
+                            System.arraycopy(column, record * Long.SIZE, bytes, offset, count * Long.SIZE));
         }
         rowCount = 0;
     }

@@ -56,8 +56,10 @@ final class GroupScanner {
             int row = group.firstRow() + word * Long.SIZE;
             remainingRows[word] =
                     undecided.getBits(row - firstRow) & (-1L >>> Math.max(0, row + Long.SIZE - group.endRow()));
-            undecided.flipBits(row - firstRow, remainingRows[word]);
-            countRows(word / TILE_WORD_COUNT, Long.bitCount(remainingRows[word]));
+            if (remainingRows[word] != 0) {
+                undecided.flipBits(row - firstRow, remainingRows[word]);
+                countRows(word / TILE_WORD_COUNT, Long.bitCount(remainingRows[word]));
+            }
         }
         return rowCount > 0;
     }

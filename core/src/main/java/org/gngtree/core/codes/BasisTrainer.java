@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
 
 /**
  * Finds principal directions with the cyclic Jacobi method. Its result is a product of plane rotations, so it is orthogonal
@@ -25,11 +26,12 @@ final class BasisTrainer {
 
     static CodeBasis trainBasis(RowBlock rows) {
         int dimension = rows.getDimension();
-        int[] sampleRows = Normalization.sampleInliers(rows, MAX_SAMPLE_ROW_COUNT);
+        int[] sampleRows =
+                Normalization.sampleInliers(rows, RowGroups.createRange(0, rows.getRowCount()), MAX_SAMPLE_ROW_COUNT);
         Normalization normalization = Normalization.fitRows(rows, sampleRows);
         float[][] sample = new float[sampleRows.length][dimension];
         for (int index = 0; index < sample.length; index++) {
-            normalization.normalizeRow(rows.getValues(), sampleRows[index] * dimension, sample[index], 0, 1);
+            normalization.normalizeRow(rows.getValues(), sampleRows[index] * dimension, sample[index], 0);
         }
         float[] weights = new float[dimension * GROUP_AXIS_COUNT];
         for (int firstAxis = 0; firstAxis < dimension; firstAxis += GROUP_AXIS_COUNT) {

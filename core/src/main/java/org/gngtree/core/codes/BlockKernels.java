@@ -3,7 +3,7 @@ package org.gngtree.core.codes;
 import org.gngtree.core.kernel.Kernels;
 
 /**
- * The inner loops on a block of 64 rows, held as one column of 64 lanes per axis. Each row has its own lane and no operation
+ * The inner loops on a block of 64 rows, held as one column of 64 lanes per axis. Each row has its own lane and no arithmetic
  * combines lanes, so the results have the same bits at every vector width.
  */
 interface BlockKernels {
@@ -30,11 +30,20 @@ interface BlockKernels {
         return rows;
     }
 
+    /** Applies {@link Normalization#normalizeRow}. Requires {@link Normalization#isExactInFloat32}. */
+    void normalizeRow(Normalization normalization, float[] values, int offset, float[] target, int targetOffset);
+
+    /** Converts the 64 row-major {@code rows}, which it may overwrite, to {@code columns} of the same length. */
+    void transposeBlock(float[] rows, float[] columns);
+
     /** Computes {@link #OUTPUT_COUNT} rotated columns from {@code firstOutput}, by fused multiply-add in axis order. */
     void rotateColumns(float[] weights, float[] columns, int firstAxis, int endAxis, int firstOutput, float[] rotated);
 
     /** Stores one column's cells plus {@link #ROUNDING_BIAS}, and adds the squared distances from their centres to {@code squaredErrors}. */
     void quantizeColumn(CodeGrid grid, int axis, float[] rotated, float[] cells, float[] squaredErrors);
+
+    /** Stores the codes of the {@code cells} from {@link #quantizeColumn} in row order, from {@code codes[offset]} on. */
+    void encodeColumn(float[] cells, byte[] codes, int offset);
 
     /** Stores the centres of the cells of one column of {@code codes}, whose high 2 bits are ignored, in {@code rotated}. */
     void decodeColumn(CodeGrid grid, int axis, byte[] codes, int offset, float[] rotated);

@@ -1,5 +1,7 @@
 package org.gngtree.core.codes;
 
+import java.util.BitSet;
+
 /** Receives the rows that {@link SegmentScanner} cannot exclude for one probe. */
 public interface CandidateSink {
     /** Returns the largest squared distance of interest. It may be infinite and may shrink. A box probe ignores it. */
@@ -10,6 +12,9 @@ public interface CandidateSink {
      * and {@code upperBound} is 0 if the row is certainly inside and infinite otherwise.
      */
     void offerRow(int rowInSegment, double lowerBound, double upperBound);
+
+    /** Returns the indexes of the blocks of {@link CodeSegment#BLOCK_ROW_COUNT} rows to scan. It is called once per scan. */
+    BitSet getBlocks();
 
     /** Receives, for statistics, the number of rows that the boxes of their blocks did not exclude. */
     default void countScannedRows(int rowCount) {}

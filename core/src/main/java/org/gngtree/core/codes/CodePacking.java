@@ -15,26 +15,28 @@ final class CodePacking {
 
     private CodePacking() {}
 
-    /** Stores eight codes. The stages before a packed stage must be stored first. */
-    static void storeCodes(long codes, byte[][] stages, int stage, int offset) {
-        if (!CodeSegment.isPacked(stage)) {
-            LONGS.set(stages[stage], offset, codes);
-            return;
-        }
+    /** Stores one column of a packed stage at {@code offset}. The stages before it must be stored first. */
+    static void packColumn(byte[] codes, byte[][] stages, int stage, int offset) {
         for (int part = 1; part <= PART_COUNT; part++) {
             byte[] target = stages[stage - part];
-            LONGS.set(target, offset, (long) LONGS.get(target, offset) | (codes << (2 * part) & HIGH_BITS));
+            for (int row = 0; row < CodeSegment.BLOCK_ROW_COUNT; row += Long.BYTES) {
+                long bits = (long) LONGS.get(codes, row) << (2 * part) & HIGH_BITS;
+                LONGS.set(target, offset + row, (long) LONGS.get(target, offset + row) | bits);
+            }
         }
     }
 
-    /** Stores the 16 columns that start at {@code offset} at the same offset of {@code codes}. */
-    static void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes) {
+    /** Stores the 16 columns of a block in {@code codes} from {@code codeOffset}. The block starts at {@code firstOffset} in the first of the three stages before {@code stage}, and at {@code offset} in the others. */
+    static void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset) {
         for (int index = offset; index < offset + FULL_BLOCK_SIZE; index += Long.BYTES) {
             long bits = 0;
             for (int part = 1; part <= PART_COUNT; part++) {
-                bits |= ((long) LONGS.get(stages[stage - part], index) & HIGH_BITS) >>> (2 * part);
+                bits |= ((long) LONGS.get(
+                                        stages[stage - part], part == PART_COUNT ? index - offset + firstOffset : index)
+                                & HIGH_BITS)
+                        >>> (2 * part);
             }
-            LONGS.set(codes, index, bits);
+            LONGS.set(codes, index - offset + codeOffset, bits);
         }
     }
 }

@@ -19,7 +19,9 @@ import org.gngtree.core.io.Checksums;
 public final class CodeSegment {
     public static final int MAX_ROW_COUNT = 32_768;
 
-    static final int BLOCK_ROW_COUNT = 64;
+    public static final int BLOCK_ROW_COUNT = 64;
+    public static final int MAX_BLOCK_COUNT = MAX_ROW_COUNT / BLOCK_ROW_COUNT;
+
     static final int TILE_BLOCK_COUNT = 16;
     static final int TILE_ROW_COUNT = TILE_BLOCK_COUNT * BLOCK_ROW_COUNT;
     static final int STAGE_AXIS_COUNT = 16;
@@ -40,15 +42,15 @@ public final class CodeSegment {
     final CodeGrid grid;
     final int blockCount;
     final int stageCount;
-    /** By tile and stage: the columns of each block, padded so that a kernel can read 16 columns of the last. */
+    /** By stage: the columns of each block, padded so that a kernel can read 16 columns of the last. */
     private volatile ColumnStore columnStore;
     /** For each axis of stage 0: the lowest cell of every block, then the highest. Padded by one vector. */
     final byte[] boxes;
 
     private final byte[] errors;
 
-    /** The serialized prefix of an array. */
-    private record Section(byte[] bytes, int size) {}
+    /** The serialized part of an array. */
+    private record Section(byte[] bytes, int offset, int size) {}
 
     CodeSegment(CodeBasis basis, Normalization normalization, int rowCount) {
         this.basis = basis;
@@ -58,14 +60,11 @@ public final class CodeSegment {
         stageCount = Math.ceilDiv(basis.dimension, STAGE_AXIS_COUNT);
         errors = new byte[rowCount];
         boxes = new byte[2 * getAxisCount(0) * blockCount + BLOCK_ROW_COUNT];
-        byte[][][] columns = new byte[Math.ceilDiv(blockCount, TILE_BLOCK_COUNT)][stageCount][];
-        for (int tile = 0; tile < columns.length; tile++) {
-            int lastBlock = getBlockCount(tile) - 1;
-            Arrays.setAll(
-                    columns[tile],
-                    stage -> new byte[isPacked(stage) ? 0 : lastBlock * getBlockSize(stage) + FULL_BLOCK_SIZE]);
-        }
-        columnStore = new ColumnStore.OnHeap(columns);
+        byte[][] columns = new byte[stageCount][];
+        Arrays.setAll(
+                columns,
+                stage -> new byte[isPacked(stage) ? 0 : (blockCount - 1) * getBlockSize(stage) + FULL_BLOCK_SIZE]);
+        columnStore = new ColumnStore.OnHeap(columns, null);
     }
 
     /** Encodes 1 to {@link #MAX_ROW_COUNT} rows. The result has the same bytes on every machine. */
@@ -87,7 +86,7 @@ public final class CodeSegment {
                     .putFloat(grid.steps()[axis])
                     .putFloat(grid.curvatures()[axis]);
         }
-        listSections().forEach(section -> buffer.put(section.bytes(), 0, section.size()));
+        listSections().forEach(section -> buffer.put(section.bytes(), section.offset(), section.size()));
         return buffer.array();
     }
 
@@ -117,7 +116,8 @@ public final class CodeSegment {
                 throw new IllegalArgumentException("a code segment has an invalid centre or grid on axis " + axis);
             }
         }
-        segment.listSections().forEach(section -> buffer.get(section.bytes(), 0, section.size()));
+        segment.listSections().forEach(section -> buffer.get(section.bytes(), section.offset(), section.size()));
+        segment.columnStore = ColumnStore.OnHeap.createForScans(segment.getHeapColumns(), basis.dimension);
         return segment;
     }
 
@@ -127,11 +127,7 @@ public final class CodeSegment {
 
     public long getMemoryBytes() {
         long columnBytes = switch (columnStore) {
-            case ColumnStore.OnHeap store ->
-                Arrays.stream(store.columns())
-                        .flatMap(Arrays::stream)
-                        .mapToLong(stage -> stage.length + 2L * ARRAY_OVERHEAD_BYTES)
-                        .sum();
+            case ColumnStore.OnHeap store -> store.getByteCount() + 2L * ARRAY_OVERHEAD_BYTES * stageCount;
             case ColumnStore.InFile store -> 2L * (Integer.BYTES * store.offsets().length + ARRAY_OVERHEAD_BYTES);
         };
         return 3L * (Float.BYTES * grid.steps().length + ARRAY_OVERHEAD_BYTES)
@@ -146,13 +142,13 @@ public final class CodeSegment {
      * @param position where the file holds the result of {@link #toBytes}
      */
     public void pageOutColumns(CodeFile file, long position) {
-        byte[][][] columns = getHeapColumns();
-        int[] checksums = new int[columns.length * stageCount];
+        byte[][] columns = getHeapColumns();
+        int[] checksums = new int[getTileCount() * stageCount];
         int[] offsets = new int[checksums.length + 1];
         for (int page = 0; page < checksums.length; page++) {
-            int size = getStageSize(page / stageCount, page % stageCount);
-            checksums[page] = Checksums.computeCrc(columns[page / stageCount][page % stageCount], 0, size);
-            offsets[page + 1] = offsets[page] + size;
+            Section section = getPage(columns, page / stageCount, page % stageCount);
+            checksums[page] = Checksums.computeCrc(section.bytes(), section.offset(), section.size());
+            offsets[page + 1] = offsets[page] + section.size();
         }
         columnStore = new ColumnStore.InFile(
                 file, position + getSerializedSize() - offsets[checksums.length], offsets, checksums);
@@ -162,9 +158,9 @@ public final class CodeSegment {
         return columnStore;
     }
 
-    byte[][][] getHeapColumns() {
+    byte[][] getHeapColumns() {
         if (columnStore instanceof ColumnStore.OnHeap store) {
-            return store.columns();
+            return store.joinColumns();
         }
         throw new IllegalStateException("the columns of the segment are paged out");
     }
@@ -199,18 +195,23 @@ public final class CodeSegment {
         return Math.min(TILE_BLOCK_COUNT, blockCount - tile * TILE_BLOCK_COUNT);
     }
 
-    private int getStageSize(int tile, int stage) {
-        return isPacked(stage) ? 0 : getBlockCount(tile) * getBlockSize(stage);
+    private int getTileCount() {
+        return Math.ceilDiv(blockCount, TILE_BLOCK_COUNT);
+    }
+
+    private Section getPage(byte[][] columns, int tile, int stage) {
+        int blockSize = isPacked(stage) ? 0 : getBlockSize(stage);
+        return new Section(columns[stage], tile * TILE_BLOCK_COUNT * blockSize, getBlockCount(tile) * blockSize);
     }
 
     private List<Section> listSections() {
-        byte[][][] columns = getHeapColumns();
+        byte[][] columns = getHeapColumns();
         List<Section> sections = new ArrayList<>();
-        sections.add(new Section(errors, errors.length));
-        sections.add(new Section(boxes, boxes.length - BLOCK_ROW_COUNT));
-        for (int tile = 0; tile < columns.length; tile++) {
+        sections.add(new Section(errors, 0, errors.length));
+        sections.add(new Section(boxes, 0, boxes.length - BLOCK_ROW_COUNT));
+        for (int tile = 0; tile < getTileCount(); tile++) {
             for (int stage = 0; stage < stageCount; stage++) {
-                sections.add(new Section(columns[tile][stage], getStageSize(tile, stage)));
+                sections.add(getPage(columns, tile, stage));
             }
         }
         return sections;

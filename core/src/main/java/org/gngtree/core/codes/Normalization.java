@@ -3,6 +3,7 @@ package org.gngtree.core.codes;
 import java.util.Arrays;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.ReferenceDistance;
+import org.gngtree.core.kernel.Kernels;
 
 /**
  * Maps a value to {@code (value - centre) * scale}, clamped to {@link #MAX_COORDINATE}. Typical rows get norms near 1 whatever
@@ -21,13 +22,14 @@ record Normalization(float[] centre, double scale) {
 
     private static final double OUTLIER_FACTOR = 9;
 
-    /** Returns the indexes of at most {@code maxRowCount} evenly spaced rows, without the outliers among them. */
-    static int[] sampleInliers(RowBlock rows, int maxRowCount) {
-        int[] sampleRows = sampleEvenly(rows, maxRowCount);
+    /** Returns at most {@code maxRowCount} evenly spaced {@code rowIndexes}, without the outliers among them. */
+    static int[] sampleInliers(RowBlock rows, int[] rowIndexes, int maxRowCount) {
+        int[] sampleRows = sampleEvenly(rowIndexes, maxRowCount);
         if (sampleRows.length == 0) {
             return sampleRows;
         }
-        double[] distances = measureSquaredDistances(rows, sampleRows, estimateMedian(rows));
+        Kernels.prefetchRows(rows.getValues(), rows.getDimension(), sampleRows, 0, sampleRows.length);
+        double[] distances = measureSquaredDistances(rows, sampleRows, estimateMedian(rows, rowIndexes));
         double[] sortedDistances = distances.clone();
         Arrays.sort(sortedDistances);
         double limit = OUTLIER_FACTOR * sortedDistances[(int) (OUTLIER_QUANTILE * (distances.length - 1))];
@@ -62,17 +64,30 @@ record Normalization(float[] centre, double scale) {
         return new Normalization(centre, Math.scalb(1.0, -Math.getExponent(radius)));
     }
 
+    /**
+     * Returns whether float32 arithmetic gives the bits of {@link #normalizeRow}. Rounding a difference to float64 first never changes
+     * its float32 value. Within these limits a difference that overflows is clamped anyway, and one whose product is subnormal is exact.
+     */
+    boolean isExactInFloat32() {
+        for (float coordinate : centre) {
+            if (coordinate != 0 && Math.abs(coordinate) < 0x1p-50f) {
+                return false;
+            }
+        }
+        return scale >= 0x1p-70 && scale <= Float.MAX_VALUE;
+    }
+
     float[] normalizeVector(float[] vector) {
         float[] normalized = new float[centre.length];
-        normalizeRow(vector, 0, normalized, 0, 1);
+        normalizeRow(vector, 0, normalized, 0);
         return normalized;
     }
 
-    /** Stores the coordinates of the row at {@code values[offset]} in {@code target[targetOffset + axis * stride]}. */
-    void normalizeRow(float[] values, int offset, float[] target, int targetOffset, int stride) {
+    /** Stores the coordinates of the row at {@code values[offset]} from {@code target[targetOffset]} on. */
+    void normalizeRow(float[] values, int offset, float[] target, int targetOffset) {
         for (int axis = 0; axis < centre.length; axis++) {
             float value = (float) (((double) values[offset + axis] - centre[axis]) * scale);
-            target[targetOffset + axis * stride] =
+            target[targetOffset + axis] =
                     Math.abs(value) <= MAX_COORDINATE ? value : Math.copySign(MAX_COORDINATE, value);
         }
     }
@@ -83,14 +98,14 @@ record Normalization(float[] centre, double scale) {
         }
     }
 
-    private static int[] sampleEvenly(RowBlock rows, int maxRowCount) {
-        int[] sampleRows = new int[Math.min(rows.getRowCount(), maxRowCount)];
-        Arrays.setAll(sampleRows, index -> (int) ((long) index * rows.getRowCount() / sampleRows.length));
+    private static int[] sampleEvenly(int[] rowIndexes, int maxRowCount) {
+        int[] sampleRows = new int[Math.min(rowIndexes.length, maxRowCount)];
+        Arrays.setAll(sampleRows, index -> rowIndexes[(int) ((long) index * rowIndexes.length / sampleRows.length)]);
         return sampleRows;
     }
 
-    private static float[] estimateMedian(RowBlock rows) {
-        int[] sampleRows = sampleEvenly(rows, MEDIAN_ROW_COUNT);
+    private static float[] estimateMedian(RowBlock rows, int[] rowIndexes) {
+        int[] sampleRows = sampleEvenly(rowIndexes, MEDIAN_ROW_COUNT);
         float[] median = new float[rows.getDimension()];
         float[] column = new float[sampleRows.length];
         for (int axis = 0; axis < median.length; axis++) {

@@ -1,19 +1,25 @@
 package org.gngtree.core.codes;
 
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
+import static org.gngtree.core.codes.CodeSegment.TILE_BLOCK_COUNT;
 import static org.gngtree.core.codes.TileReader.BLOCK_SLICE_COUNT;
 import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 
-/** One probe's pass over one segment: a {@link TableFilter}, and then a test of each remaining row's decoded point. */
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** One probe's pass over one segment: a {@link BlockFilter}, a {@link TableFilter}, and then a test of each remaining row's decoded point. */
 abstract sealed class ProbeScan permits VectorScan, BoxScan {
     final TileReader tile;
     final CandidateSink sink;
     final TableFilter filter;
+    private final long[] blockMask;
 
     ProbeScan(TileReader tile, CandidateSink sink, TableFilter filter) {
         this.tile = tile;
         this.sink = sink;
         this.filter = filter;
+        blockMask = Arrays.copyOf(sink.getBlocks().toLongArray(), Math.ceilDiv(tile.segment.blockCount, Long.SIZE));
     }
 
     /** Returns the normalized radius around the filter's point or box that contains every row of interest. */
@@ -22,9 +28,29 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
     /** Tests the rows in the mask {@code rows} of a block, and offers those that pass. */
     abstract void offerRows(int blockInTile, long rows);
 
+    /** Excludes whole blocks before any tile is scanned, and returns the mask of the tiles that have others. */
+    final long filterBlocks(BlockFilter blockFilter) {
+        filter.setRadius(getRadius());
+        int blockCount = filter.isBounded()
+                ? blockFilter.filterBlocks(tile.segment, filter, blockMask)
+                : BitSet.valueOf(blockMask).cardinality();
+        sink.countScannedRows(blockCount * BLOCK_ROW_COUNT);
+        long tiles = 0;
+        for (int index = 0; index * TILE_BLOCK_COUNT < tile.segment.blockCount; index++) {
+            tiles |= (long) Long.signum(getTileBlocks(index * TILE_BLOCK_COUNT)) << index;
+        }
+        return tiles;
+    }
+
+    private long getTileBlocks(int firstBlock) {
+        return (blockMask[firstBlock / Long.SIZE] >>> (firstBlock % Long.SIZE))
+                & TileReader.maskRange(0, TILE_BLOCK_COUNT);
+    }
+
     /** Scans a non-empty range of rows, counted from the start of the current tile. */
     final void scanTile(int firstRow, int endRow) {
-        long slices = TileReader.maskRange(firstRow / SLICE_ROW_COUNT, Math.ceilDiv(endRow, SLICE_ROW_COUNT));
+        long slices = TileReader.getSlicesOfBlocks(getTileBlocks(tile.getFirstRow() / BLOCK_ROW_COUNT))
+                & TileReader.maskRange(firstRow / SLICE_ROW_COUNT, Math.ceilDiv(endRow, SLICE_ROW_COUNT));
         while (slices != 0) {
             double radius = getRadius();
             filter.setRadius(radius);
@@ -33,19 +59,8 @@ abstract sealed class ProbeScan permits VectorScan, BoxScan {
                     ? slices & TileReader.getSlicesOfBlock(findFirstBlock(slices))
                     : slices;
             slices &= ~selected;
-            selected &= filter.filterBoxes(tile.getFirstRow() / BLOCK_ROW_COUNT);
-            if (selected != 0) {
-                sink.countScannedRows(countRows(selected, firstRow, endRow));
-                offerSlices(filter.filterRows(tile, selected), firstRow, endRow);
-            }
+            offerSlices(filter.filterRows(tile, selected), firstRow, endRow);
         }
-    }
-
-    /** Counts the rows of {@code slices} in the range, which can cut only the first and the last of them. */
-    private static int countRows(long slices, int firstRow, int endRow) {
-        int start = Long.numberOfTrailingZeros(slices) * SLICE_ROW_COUNT;
-        int end = (Long.SIZE - Long.numberOfLeadingZeros(slices)) * SLICE_ROW_COUNT;
-        return Long.bitCount(slices) * SLICE_ROW_COUNT - Math.max(0, firstRow - start) - Math.max(0, end - endRow);
     }
 
     private void offerSlices(long slices, int firstRow, int endRow) {

@@ -8,6 +8,20 @@ import java.util.Arrays;
 /** The block kernels without the Vector API. */
 final class ScalarBlockKernels implements BlockKernels {
     @Override
+    public void normalizeRow(
+            Normalization normalization, float[] values, int offset, float[] target, int targetOffset) {
+        normalization.normalizeRow(values, offset, target, targetOffset);
+    }
+
+    @Override
+    public void transposeBlock(float[] rows, float[] columns) {
+        int dimension = rows.length / BLOCK_ROW_COUNT;
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = rows[index % BLOCK_ROW_COUNT * dimension + index / BLOCK_ROW_COUNT];
+        }
+    }
+
+    @Override
     public void rotateColumns(
             float[] weights, float[] columns, int firstAxis, int endAxis, int firstOutput, float[] rotated) {
         for (int output = firstOutput; output < firstOutput + OUTPUT_COUNT; output++) {
@@ -27,6 +41,14 @@ final class ScalarBlockKernels implements BlockKernels {
             cells[lane] = cell + ROUNDING_BIAS;
             float error = grid.computeCoordinate(axis, cell - CodeGrid.CENTRE_OFFSET) - coordinate;
             squaredErrors[lane] = Math.fma(error, error, squaredErrors[lane]);
+        }
+    }
+
+    @Override
+    public void encodeColumn(float[] cells, byte[] codes, int offset) {
+        for (int row = 0; row < BLOCK_ROW_COUNT; row++) {
+            codes[offset + row] =
+                    (byte) CodeGrid.encodeCells(Float.floatToRawIntBits(cells[BlockKernels.getLane(row)]));
         }
     }
 

@@ -43,21 +43,45 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, byte[] sums) {
+    public void measureBoxes(
+            CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, BlockFilter filter) {
         for (int lane = 0; lane < Math.min(BLOCK_ROW_COUNT, segment.blockCount - firstBlock); lane++) {
-            int sum = 0;
+            int nearestSum = 0;
+            int centreSum = 0;
             for (int axis = 0; axis < probeCells.length; axis++) {
                 int offset = 2 * axis * segment.blockCount + firstBlock + lane;
-                int cell = Math.min(
-                        Math.max(probeCells[axis], segment.boxes[offset]), segment.boxes[offset + segment.blockCount]);
-                sum += getEntry(tables, axis, (int) CodeGrid.encodeCells(cell));
+                int lower = segment.boxes[offset];
+                int upper = segment.boxes[offset + segment.blockCount];
+                int nearestCell = Math.min(Math.max(probeCells[axis], lower), upper);
+                int centreEntry = getEntry(tables, axis, (int) CodeGrid.encodeCells((lower + upper) / 2));
+                nearestSum += getEntry(tables, axis, (int) CodeGrid.encodeCells(nearestCell));
+                centreSum += centreEntry;
             }
-            sums[lane] = (byte) Math.min(MAX_SUM, sum);
+            filter.nearestSums[lane] = (byte) Math.min(MAX_SUM, nearestSum);
+            filter.centreSums[lane] = (byte) Math.min(MAX_SUM, centreSum);
         }
     }
 
     @Override
-    public long scanStage(byte[] codes, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
+    public void coarsenTables(byte[] tables, byte[] nibbleTables) {
+        for (int index = 0; index < tables.length; index++) {
+            int minEntry = MAX_SUM;
+            for (int highBits = 0; highBits < CELL_COUNT; highBits += 16) {
+                minEntry = Math.min(minEntry, Byte.toUnsignedInt(tables[index ^ highBits]));
+            }
+            nibbleTables[index] = (byte) minEntry;
+        }
+    }
+
+    @Override
+    public long scanNibbles(byte[] nibbles, int firstBlock, long blocks, byte[] tables, int threshold) {
+        // Scalar lookups cost more than the memory that this filter would save, and keeping a block is always valid.
+        return blocks;
+    }
+
+    @Override
+    public long scanStage(
+            byte[] codes, int tileOffset, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
         long survivors = 0;
         for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
             int block = Long.numberOfTrailingZeros(remaining);
@@ -65,7 +89,8 @@ final class ScalarScanKernels implements ScanKernels {
                 int row = Long.numberOfTrailingZeros(rows);
                 int stageSum = 0;
                 for (int axis = 0; axis < STAGE_AXIS_COUNT; axis++) {
-                    stageSum += getEntry(tables, axis, codes[block * blockSize + axis * BLOCK_ROW_COUNT + row]);
+                    stageSum += getEntry(
+                            tables, axis, codes[tileOffset + block * blockSize + axis * BLOCK_ROW_COUNT + row]);
                 }
                 int sum = Byte.toUnsignedInt(sums[block * BLOCK_ROW_COUNT + row])
                         + (Math.min(MAX_SUM, stageSum) >> shift);
@@ -90,8 +115,13 @@ final class ScalarScanKernels implements ScanKernels {
     }
 
     @Override
-    public void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes) {
-        CodePacking.unpackBlock(stages, stage, offset, codes);
+    public void joinBlock(NibblePlanes planes, int block, byte[] columns, int offset) {
+        planes.joinBlock(block, columns, offset);
+    }
+
+    @Override
+    public void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset) {
+        CodePacking.unpackBlock(stages, stage, firstOffset, offset, codes, codeOffset);
     }
 
     @Override

@@ -22,20 +22,32 @@ interface ScanKernels {
     /** Fills the table at {@code offset} with the squares of {@code scale} times the gap between an interval and each entry's cells, rounded down. */
     void fillTable(CodeGrid grid, int axis, float start, float end, float scale, byte[] tables, int offset);
 
-    /** Stores in {@code sums} the smallest sum of table entries within each box, for one vector of blocks from {@code firstBlock}. */
-    void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, byte[] sums);
+    /** Stores the sums of table entries at the nearest point and at the centre of each box, for one vector of blocks from {@code firstBlock}. */
+    void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, BlockFilter filter);
+
+    /** Stores for each of 16 tables one that depends only on the low nibble of its index: the smallest entry with that nibble. */
+    void coarsenTables(byte[] tables, byte[] nibbleTables);
+
+    /**
+     * Returns those of the mask {@code blocks}, counted from {@code firstBlock}, that have a row whose sum of entries is at most
+     * {@code threshold}. See {@link NibblePlanes}.
+     */
+    long scanNibbles(byte[] nibbles, int firstBlock, long blocks, byte[] tables, int threshold);
 
     /**
      * For each row in {@code slices}, sums its entries in 16 tables, shifts that sum right by {@code shift}, and adds it to
      * {@code sums}. Returns the slices that still have a sum below {@link #MAX_SUM}.
      */
-    long scanStage(byte[] codes, int blockSize, byte[] tables, int shift, long slices, byte[] sums);
+    long scanStage(byte[] codes, int tileOffset, int blockSize, byte[] tables, int shift, long slices, byte[] sums);
 
     /** Returns the mask of the sums that are at most {@code threshold}, in one vector from {@code offset}. */
     long selectSums(byte[] sums, int offset, int threshold);
 
+    /** See {@link NibblePlanes#joinBlock}. */
+    void joinBlock(NibblePlanes planes, int block, byte[] columns, int offset);
+
     /** See {@link CodePacking#unpackBlock}. */
-    void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes);
+    void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset);
 
     /** Returns the squared distance from {@code point} to the point with the given grid positions. */
     float measurePositions(CodeGrid grid, float[] positions, float[] point);

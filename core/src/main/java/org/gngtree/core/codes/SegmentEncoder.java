@@ -1,56 +1,77 @@
 package org.gngtree.core.codes;
 
-import static org.gngtree.core.codes.BlockKernels.WORD_COUNT;
 import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
-import static org.gngtree.core.codes.CodeSegment.TILE_BLOCK_COUNT;
 
 import java.util.Arrays;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.gng.RowGroups;
 
 /** Fits a segment's normalization and grid to a sample, and then encodes one block at a time. */
-final class SegmentEncoder {
+public final class SegmentEncoder {
     private static final BlockKernels KERNELS = BlockKernels.SELECTED;
     private static final int ROWS_PER_SAMPLE_ROW = 16;
     private static final int MIN_SAMPLE_ROW_COUNT = 256;
     private static final int MAX_SAMPLE_ROW_COUNT = 1024;
 
-    private final RowBlock rows;
     private final CodeSegment segment;
     private final int dimension;
-    private final float[] normalized;
+    private final boolean isExactInFloat32;
+    private final float[] normalizedRows;
+    private final float[] normalizedColumns;
     private final float[] rotated;
     private final float[] squaredErrors = new float[BLOCK_ROW_COUNT];
+    private final byte[] unpackedCodes = new byte[BLOCK_ROW_COUNT];
     private final float[] cells = new float[BLOCK_ROW_COUNT];
+    private int addedRowCount;
 
-    private SegmentEncoder(RowBlock rows, CodeSegment segment) {
-        this.rows = rows;
-        this.segment = segment;
+    /** Starts the segment of 1 to {@link CodeSegment#MAX_ROW_COUNT} {@code rowIndexes}. It reads only a sample of these rows. */
+    public SegmentEncoder(CodeBasis basis, RowBlock rows, int[] rowIndexes) {
+        int[] sampleRows = Normalization.sampleInliers(
+                rows,
+                rowIndexes,
+                Math.clamp(rowIndexes.length / ROWS_PER_SAMPLE_ROW, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT));
+        segment = new CodeSegment(basis, Normalization.fitRows(rows, sampleRows), rowIndexes.length);
         dimension = rows.getDimension();
-        normalized = new float[dimension * BLOCK_ROW_COUNT];
+        isExactInFloat32 = segment.normalization.isExactInFloat32();
+        normalizedRows = new float[dimension * BLOCK_ROW_COUNT];
+        normalizedColumns = new float[normalizedRows.length];
         rotated = new float[segment.stageCount * STAGE_AXIS_COUNT * BLOCK_ROW_COUNT];
+        fitGrid(rows, sampleRows);
     }
 
     static CodeSegment encodeRows(CodeBasis basis, RowBlock rows) {
-        int[] sampleRows = Normalization.sampleInliers(
-                rows, Math.clamp(rows.getRowCount() / ROWS_PER_SAMPLE_ROW, MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT));
-        CodeSegment segment = new CodeSegment(basis, Normalization.fitRows(rows, sampleRows), rows.getRowCount());
-        SegmentEncoder encoder = new SegmentEncoder(rows, segment);
-        encoder.fitGrid(sampleRows);
-        for (int block = 0; block < segment.blockCount; block++) {
-            encoder.encodeBlock(block);
+        SegmentEncoder encoder = new SegmentEncoder(basis, rows, RowGroups.createRange(0, rows.getRowCount()));
+        encoder.addRows(rows);
+        return encoder.segment;
+    }
+
+    /** Encodes the next rows of the segment. */
+    public void addRows(RowBlock rows) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            // Copies of the segment's last row fill its block.
+            do {
+                loadRow(rows, row, BlockKernels.getLane(addedRowCount++ % BLOCK_ROW_COUNT));
+            } while (addedRowCount >= segment.getRowCount() && addedRowCount % BLOCK_ROW_COUNT != 0);
+            if (addedRowCount % BLOCK_ROW_COUNT == 0) {
+                encodeBlock(addedRowCount / BLOCK_ROW_COUNT - 1);
+            }
         }
+    }
+
+    /** Returns the segment, which is complete once all of its rows have been added. */
+    public CodeSegment getSegment() {
         return segment;
     }
 
-    private void fitGrid(int[] sampleRows) {
+    private void fitGrid(RowBlock rows, int[] sampleRows) {
         float[] squareSums = new float[dimension];
         float[] maxSquares = new float[dimension];
         for (int start = 0; start < sampleRows.length; start += BLOCK_ROW_COUNT) {
             int rowCount = Math.min(BLOCK_ROW_COUNT, sampleRows.length - start);
             for (int lane = 0; lane < rowCount; lane++) {
-                loadRow(sampleRows[start + lane], lane);
+                loadRow(rows, sampleRows[start + lane], lane);
             }
             rotateBlock();
             for (int lane = 0; lane < rowCount; lane++) {
@@ -72,10 +93,7 @@ final class SegmentEncoder {
 
     private void encodeBlock(int block) {
         int firstRow = block * BLOCK_ROW_COUNT;
-        int rowCount = Math.min(BLOCK_ROW_COUNT, rows.getRowCount() - firstRow);
-        for (int row = 0; row < BLOCK_ROW_COUNT; row++) {
-            loadRow(firstRow + Math.min(row, rowCount - 1), BlockKernels.getLane(row));
-        }
+        int rowCount = Math.min(BLOCK_ROW_COUNT, segment.getRowCount() - firstRow);
         rotateBlock();
         Arrays.fill(squaredErrors, 0);
         for (int axis = 0; axis < dimension; axis++) {
@@ -90,34 +108,35 @@ final class SegmentEncoder {
         }
     }
 
-    private void loadRow(int row, int lane) {
-        segment.normalization.normalizeRow(rows.getValues(), row * dimension, normalized, lane, BLOCK_ROW_COUNT);
+    private void loadRow(RowBlock rows, int row, int lane) {
+        if (isExactInFloat32) {
+            KERNELS.normalizeRow(
+                    segment.normalization, rows.getValues(), row * dimension, normalizedRows, lane * dimension);
+        } else {
+            segment.normalization.normalizeRow(rows.getValues(), row * dimension, normalizedRows, lane * dimension);
+        }
     }
 
     private void rotateBlock() {
+        KERNELS.transposeBlock(normalizedRows, normalizedColumns);
         CodeBasis basis = segment.basis;
         for (int output = 0; output < dimension; output += BlockKernels.OUTPUT_COUNT) {
             int firstAxis = output - output % GROUP_AXIS_COUNT;
-            KERNELS.rotateColumns(basis.weights, normalized, firstAxis, basis.getGroupEnd(firstAxis), output, rotated);
+            KERNELS.rotateColumns(
+                    basis.weights, normalizedColumns, firstAxis, basis.getGroupEnd(firstAxis), output, rotated);
         }
     }
 
     private void storeColumn(int block, int axis) {
-        byte[][] stages = segment.getHeapColumns()[block / TILE_BLOCK_COUNT];
+        byte[][] stages = segment.getHeapColumns();
         int stage = axis / STAGE_AXIS_COUNT;
-        int offset = block % TILE_BLOCK_COUNT * segment.getBlockSize(stage) + axis % STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
-        for (int word = 0; word < WORD_COUNT; word += 2) {
-            long codes = CodeGrid.encodeCells(combineCells(word) | (long) combineCells(word + 1) << Integer.SIZE);
-            CodePacking.storeCodes(codes, stages, stage, offset + word * Integer.BYTES);
+        int offset = block * segment.getBlockSize(stage) + axis % STAGE_AXIS_COUNT * BLOCK_ROW_COUNT;
+        if (CodeSegment.isPacked(stage)) {
+            KERNELS.encodeColumn(cells, unpackedCodes, 0);
+            CodePacking.packColumn(unpackedCodes, stages, stage, offset);
+        } else {
+            KERNELS.encodeColumn(cells, stages[stage], offset);
         }
-    }
-
-    /** Returns the cells of four consecutive rows, in the low 6 bits of each byte. */
-    private int combineCells(int word) {
-        return (Float.floatToRawIntBits(cells[word]) & CodeGrid.CODE_MASK)
-                | Float.floatToRawIntBits(cells[word + WORD_COUNT]) << 8
-                | Float.floatToRawIntBits(cells[word + 2 * WORD_COUNT]) << 16
-                | Float.floatToRawIntBits(cells[word + 3 * WORD_COUNT]) << 24;
     }
 
     private void storeCellRange(int block, int axis) {

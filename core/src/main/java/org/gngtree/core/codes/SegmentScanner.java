@@ -4,9 +4,10 @@ import static org.gngtree.core.codes.CodeSegment.TILE_ROW_COUNT;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Scans a segment for many probes in one pass: all of them filter a tile of 1,024 rows while it is in the cache. Thread-safe.
+ * Scans a segment for many probes in one pass: all of them filter a tile of 1,024 rows while it is in the cache. It keeps its buffers between segments, so it is not thread-safe.
  *
  * <p>Rounding margins, in normalized units, for a probe of norm {@code n} at distance {@code d} from a row: normalizing and rotating
  * a point in float32 displaces it by at most 1.01 * 2^-15 of its norm, and the basis changes lengths by at most 2^-16, so the distance
@@ -21,14 +22,15 @@ public final class SegmentScanner {
     /** Limits the probes of one pass, so that their tables stay in the L2 cache. */
     private static final int MAX_TABLE_BYTES = 512 << 10;
 
-    private SegmentScanner() {}
+    private final BlockFilter blockFilter = new BlockFilter();
+    private @Nullable TileReader reader;
 
     /**
-     * Offers to each sink, once and in ascending order, every row from {@code firstRow} below {@code endRow} that is within its
+     * Offers to each sink, once and in ascending order, every row from {@code firstRow} below {@code endRow} that is in its blocks and within its
      * limit of the probe with the same index, or inside that probe's box. It may offer other rows of the range too. Each call
      * fills new tables, which costs about as much per probe as scanning a few thousand rows.
      */
-    public static void scanRows(
+    public void scanRows(
             CodeSegment segment,
             int firstRow,
             int endRow,
@@ -41,7 +43,7 @@ public final class SegmentScanner {
         if (firstRow == endRow) {
             return;
         }
-        TileReader tile = new TileReader(segment);
+        TileReader tile = openReader(segment);
         int maxProbeCount =
                 MAX_TABLE_BYTES / (segment.stageCount * CodeSegment.STAGE_AXIS_COUNT * TileReader.SLICE_ROW_COUNT);
         for (int start = 0; start < probes.size(); start += maxProbeCount) {
@@ -53,13 +55,27 @@ public final class SegmentScanner {
         }
     }
 
-    /** Calls the kernels that a scan of a small {@code segment} calls too rarely for the JIT compiler, and returns a meaningless sum. */
-    public static double exerciseKernels(CodeSegment segment) {
-        byte[] sums = new byte[TileReader.SLICE_ROW_COUNT];
-        ScanKernels.SELECTED.measureBoxes(
-                segment, 0, new byte[segment.getAxisCount(0)], new byte[CodeSegment.FULL_BLOCK_SIZE], sums);
-        return (double) ScanKernels.SELECTED.selectSums(sums, 0, 1)
-                + ScanKernels.SELECTED.measurePositions(segment.grid, segment.grid.steps(), segment.grid.steps());
+    /** Makes {@code callCount} calls of the kernels that a scan of a small {@code segment} calls too rarely for the JIT compiler. */
+    public void exerciseKernels(CodeSegment segment, int callCount) {
+        ScanKernels kernels = ScanKernels.SELECTED;
+        TableFilter filter = TableFilter.createForBall(segment, segment.grid.steps());
+        filter.setRadius(1);
+        NibblePlanes planes = Objects.requireNonNull(segment.getColumnStore().planes());
+        for (int call = 0; call < callCount; call++) {
+            kernels.measureBoxes(segment, 0, filter.pointCells, filter.getFirstTables(), blockFilter);
+            kernels.coarsenTables(filter.getFirstTables(), filter.getNibbleTables());
+            kernels.selectSums(blockFilter.nearestSums, 0, 1);
+            kernels.scanNibbles(planes.coarse(), 0, 0b11, filter.getNibbleTables(), 0);
+            kernels.measurePositions(segment.grid, filter.lower, filter.lower);
+        }
+    }
+
+    private TileReader openReader(CodeSegment segment) {
+        if (reader == null || reader.segment.basis.dimension != segment.basis.dimension) {
+            reader = new TileReader(segment);
+        }
+        reader.selectSegment(segment);
+        return reader;
     }
 
     private static ProbeScan createScan(TileReader tile, CodeProbe probe, CandidateSink sink) {
@@ -74,8 +90,14 @@ public final class SegmentScanner {
                 : new VectorScan(tile, sink, probe.lower);
     }
 
-    private static void scanTiles(TileReader tile, int firstRow, int endRow, ProbeScan[] scans) {
-        for (int index = firstRow / TILE_ROW_COUNT; index * TILE_ROW_COUNT < endRow; index++) {
+    private void scanTiles(TileReader tile, int firstRow, int endRow, ProbeScan[] scans) {
+        long tiles = 0;
+        for (ProbeScan scan : scans) {
+            tiles |= scan.filterBlocks(blockFilter);
+        }
+        tiles &= TileReader.maskRange(firstRow / TILE_ROW_COUNT, Math.ceilDiv(endRow, TILE_ROW_COUNT));
+        for (; tiles != 0; tiles &= tiles - 1) {
+            int index = Long.numberOfTrailingZeros(tiles);
             tile.selectTile(index);
             int start = Math.max(0, firstRow - tile.getFirstRow());
             int end = Math.min(TILE_ROW_COUNT, endRow - tile.getFirstRow());

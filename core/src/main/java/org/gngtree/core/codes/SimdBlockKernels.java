@@ -3,6 +3,7 @@ package org.gngtree.core.codes;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.UMIN;
 import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
@@ -15,6 +16,68 @@ import jdk.incubator.vector.IntVector;
 /** The block kernels on the Vector API, for vectors of 128 to 512 bits. */
 final class SimdBlockKernels implements BlockKernels {
     private static final int LANE_COUNT = FLOATS.length();
+
+    /** Selects the lanes that interleave two vectors: the first half of this array for their low halves. */
+    private static final float[] INTERLEAVED_LANES = new float[2 * LANE_COUNT];
+
+    static {
+        for (int index = 0; index < INTERLEAVED_LANES.length; index++) {
+            int lane = index / 2 + index % 2 * LANE_COUNT;
+            INTERLEAVED_LANES[index] = lane;
+        }
+    }
+
+    @Override
+    public void normalizeRow(
+            Normalization normalization, float[] values, int offset, float[] target, int targetOffset) {
+        float[] centre = normalization.centre();
+        if (centre.length < LANE_COUNT) {
+            normalization.normalizeRow(values, offset, target, targetOffset);
+            return;
+        }
+        float scale = (float) normalization.scale();
+        for (int start = 0; start < centre.length; start += LANE_COUNT) {
+            // The last vector may overlap the previous one.
+            int axis = Math.min(start, centre.length - LANE_COUNT);
+            // The signed minimum clamps positive values and the unsigned one negative values, in one instruction each.
+            FloatVector.fromArray(FLOATS, values, offset + axis)
+                    .sub(FloatVector.fromArray(FLOATS, centre, axis))
+                    .mul(scale)
+                    .reinterpretAsInts()
+                    .min(Float.floatToRawIntBits(Normalization.MAX_COORDINATE))
+                    .lanewise(UMIN, Float.floatToRawIntBits(-Normalization.MAX_COORDINATE))
+                    .reinterpretAsFloats()
+                    .intoArray(target, targetOffset + axis);
+        }
+    }
+
+    /** Interleaving the quarters of an array rotates each index left by two bits, and transposing 64 rows by six. */
+    @Override
+    public void transposeBlock(float[] rows, float[] columns) {
+        interleaveQuarters(rows, columns);
+        interleaveQuarters(columns, rows);
+        interleaveQuarters(rows, columns);
+    }
+
+    private static void interleaveQuarters(float[] source, float[] target) {
+        FloatVector lowLanes = FloatVector.fromArray(FLOATS, INTERLEAVED_LANES, 0);
+        FloatVector highLanes = FloatVector.fromArray(FLOATS, INTERLEAVED_LANES, LANE_COUNT);
+        int quarterLength = source.length / 4;
+        for (int index = 0; index < quarterLength; index += LANE_COUNT) {
+            FloatVector first = FloatVector.fromArray(FLOATS, source, index);
+            FloatVector second = FloatVector.fromArray(FLOATS, source, index + quarterLength);
+            FloatVector third = FloatVector.fromArray(FLOATS, source, index + 2 * quarterLength);
+            FloatVector fourth = FloatVector.fromArray(FLOATS, source, index + 3 * quarterLength);
+            FloatVector evenLow = lowLanes.selectFrom(first, third);
+            FloatVector evenHigh = highLanes.selectFrom(first, third);
+            FloatVector oddLow = lowLanes.selectFrom(second, fourth);
+            FloatVector oddHigh = highLanes.selectFrom(second, fourth);
+            lowLanes.selectFrom(evenLow, oddLow).intoArray(target, 4 * index);
+            highLanes.selectFrom(evenLow, oddLow).intoArray(target, 4 * index + LANE_COUNT);
+            lowLanes.selectFrom(evenHigh, oddHigh).intoArray(target, 4 * index + 2 * LANE_COUNT);
+            highLanes.selectFrom(evenHigh, oddHigh).intoArray(target, 4 * index + 3 * LANE_COUNT);
+        }
+    }
 
     @Override
     public void rotateColumns(
@@ -86,6 +149,30 @@ final class SimdBlockKernels implements BlockKernels {
             FloatVector error =
                     position.abs().fma(curvature, step).mul(position).sub(coordinate);
             error.fma(error, FloatVector.fromArray(FLOATS, squaredErrors, lane)).intoArray(squaredErrors, lane);
+        }
+    }
+
+    @Override
+    public void encodeColumn(float[] cells, byte[] codes, int offset) {
+        for (int word = 0; word < WORD_COUNT; word += LANE_COUNT) {
+            IntVector words = FloatVector.fromArray(FLOATS, cells, word)
+                    .reinterpretAsInts()
+                    .and(CodeGrid.CODE_MASK)
+                    .or(FloatVector.fromArray(FLOATS, cells, word + WORD_COUNT)
+                            .reinterpretAsInts()
+                            .lanewise(LSHL, 8))
+                    .or(FloatVector.fromArray(FLOATS, cells, word + 2 * WORD_COUNT)
+                            .reinterpretAsInts()
+                            .lanewise(LSHL, 16))
+                    .or(FloatVector.fromArray(FLOATS, cells, word + 3 * WORD_COUNT)
+                            .reinterpretAsInts()
+                            .lanewise(LSHL, 24));
+            words.lanewise(LSHR, 2)
+                    .and(0x0F0F0F0F)
+                    .or(words.and(0x02020202).lanewise(LSHL, 3))
+                    .or(words.and(0x01010101).lanewise(LSHL, 5))
+                    .reinterpretAsBytes()
+                    .intoArray(codes, offset + word * Integer.BYTES);
         }
     }
 

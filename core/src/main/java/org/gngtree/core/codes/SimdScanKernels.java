@@ -5,6 +5,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.SUADD;
 import static jdk.incubator.vector.VectorOperators.ULE;
+import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.gngtree.core.codes.CodeBasis.GROUP_AXIS_COUNT;
 import static org.gngtree.core.codes.CodeSegment.BLOCK_ROW_COUNT;
 import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
@@ -30,9 +31,11 @@ final class SimdScanKernels implements ScanKernels {
     private static final int CELL_SHIFT = Integer.numberOfTrailingZeros(CodeGrid.CELL_COUNT / BYTE_COUNT);
 
     private static final byte[] ENTRY_OF_SHIFTED_CELL = new byte[BYTE_COUNT];
+    private static final byte[] LANE_INDEXES = new byte[BYTE_COUNT];
 
     static {
         for (int index = 0; index < BYTE_COUNT; index++) {
+            LANE_INDEXES[index] = (byte) index;
             ENTRY_OF_SHIFTED_CELL[index] = (byte) CodeGrid.encodeCells(index << CELL_SHIFT);
         }
     }
@@ -85,26 +88,144 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public void measureBoxes(CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, byte[] sums) {
+    public void measureBoxes(
+            CodeSegment segment, int firstBlock, byte[] probeCells, byte[] tables, BlockFilter filter) {
         ByteVector entryOfCell = ByteVector.fromArray(BYTES, ENTRY_OF_SHIFTED_CELL, 0);
-        ByteVector sum = ByteVector.zero(BYTES);
+        ByteVector nearestSum = ByteVector.zero(BYTES);
+        ByteVector centreSum = ByteVector.zero(BYTES);
         for (int axis = 0; axis < probeCells.length; axis++) {
             int offset = 2 * axis * segment.blockCount + firstBlock;
-            ByteVector entries = ByteVector.broadcast(BYTES, probeCells[axis])
-                    .max(ByteVector.fromArray(BYTES, segment.boxes, offset))
-                    .min(ByteVector.fromArray(BYTES, segment.boxes, offset + segment.blockCount))
+            ByteVector lower = ByteVector.fromArray(BYTES, segment.boxes, offset);
+            ByteVector upper = ByteVector.fromArray(BYTES, segment.boxes, offset + segment.blockCount);
+            ByteVector table = entryOfCell.selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT));
+            ByteVector nearestEntries = ByteVector.broadcast(BYTES, probeCells[axis])
+                    .max(lower)
+                    .min(upper)
                     .reinterpretAsInts()
                     .lanewise(LSHR, CELL_SHIFT)
                     .reinterpretAsBytes()
-                    .selectFrom(entryOfCell)
-                    .selectFrom(ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT));
-            sum = sum.lanewise(SUADD, entries);
+                    .selectFrom(table);
+            ByteVector centreEntries = lower.add(upper)
+                    .reinterpretAsInts()
+                    .lanewise(LSHR, CELL_SHIFT + 1)
+                    .reinterpretAsBytes()
+                    .selectFrom(table);
+            nearestSum = nearestSum.lanewise(SUADD, nearestEntries);
+            centreSum = centreSum.lanewise(SUADD, centreEntries);
         }
-        sum.intoArray(sums, 0);
+        nearestSum.intoArray(filter.nearestSums, 0);
+        centreSum.intoArray(filter.centreSums, 0);
     }
 
     @Override
-    public long scanStage(byte[] codes, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
+    public void coarsenTables(byte[] tables, byte[] nibbleTables) {
+        ByteVector indexes = ByteVector.fromArray(BYTES, LANE_INDEXES, 0);
+        for (int axis = 0; axis < CodeSegment.STAGE_AXIS_COUNT; axis++) {
+            ByteVector table = ByteVector.fromArray(BYTES, tables, axis * BYTE_COUNT);
+            table = table.lanewise(VectorOperators.UMIN, indexes.add((byte) 16).selectFrom(table));
+            table = table.lanewise(VectorOperators.UMIN, indexes.add((byte) 32).selectFrom(table));
+            table.intoArray(nibbleTables, axis * BYTE_COUNT);
+        }
+    }
+
+    @Override
+    public long scanNibbles(byte[] nibbles, int firstBlock, long blocks, byte[] tables, int threshold) {
+        ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0);
+        ByteVector table1 = ByteVector.fromArray(BYTES, tables, BYTE_COUNT);
+        ByteVector table2 = ByteVector.fromArray(BYTES, tables, 2 * BYTE_COUNT);
+        ByteVector table3 = ByteVector.fromArray(BYTES, tables, 3 * BYTE_COUNT);
+        ByteVector table4 = ByteVector.fromArray(BYTES, tables, 4 * BYTE_COUNT);
+        ByteVector table5 = ByteVector.fromArray(BYTES, tables, 5 * BYTE_COUNT);
+        ByteVector table6 = ByteVector.fromArray(BYTES, tables, 6 * BYTE_COUNT);
+        ByteVector table7 = ByteVector.fromArray(BYTES, tables, 7 * BYTE_COUNT);
+        ByteVector table8 = ByteVector.fromArray(BYTES, tables, 8 * BYTE_COUNT);
+        ByteVector table9 = ByteVector.fromArray(BYTES, tables, 9 * BYTE_COUNT);
+        ByteVector table10 = ByteVector.fromArray(BYTES, tables, 10 * BYTE_COUNT);
+        ByteVector table11 = ByteVector.fromArray(BYTES, tables, 11 * BYTE_COUNT);
+        ByteVector table12 = ByteVector.fromArray(BYTES, tables, 12 * BYTE_COUNT);
+        ByteVector table13 = ByteVector.fromArray(BYTES, tables, 13 * BYTE_COUNT);
+        ByteVector table14 = ByteVector.fromArray(BYTES, tables, 14 * BYTE_COUNT);
+        ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * BYTE_COUNT);
+
+        ByteVector maxSum = ByteVector.broadcast(BYTES, (byte) threshold);
+        long survivors = 0;
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            int lane = Long.numberOfTrailingZeros(remaining);
+            long rows = 0;
+            for (int row = 0; row < BLOCK_ROW_COUNT; row += BYTE_COUNT) {
+                int offset = (firstBlock + lane) * NibblePlanes.BLOCK_SIZE + row;
+                ByteVector pair = ByteVector.fromArray(BYTES, nibbles, offset);
+                ByteVector low = pair.selectFrom(table0);
+                ByteVector high = pair.reinterpretAsInts()
+                        .lanewise(LSHR, 4)
+                        .reinterpretAsBytes()
+                        .selectFrom(table8);
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table1));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table9));
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + 2 * BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table2));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table10));
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + 3 * BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table3));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table11));
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + 4 * BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table4));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table12));
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + 5 * BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table5));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table13));
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + 6 * BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table6));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table14));
+                pair = ByteVector.fromArray(BYTES, nibbles, offset + 7 * BLOCK_ROW_COUNT);
+                low = low.lanewise(SUADD, pair.selectFrom(table7));
+                high = high.lanewise(
+                        SUADD,
+                        pair.reinterpretAsInts()
+                                .lanewise(LSHR, 4)
+                                .reinterpretAsBytes()
+                                .selectFrom(table15));
+                rows |= low.lanewise(SUADD, high).compare(ULE, maxSum).toLong();
+            }
+            survivors |= (rows | -rows) >>> (Long.SIZE - 1) << lane;
+        }
+        return survivors;
+    }
+
+    @Override
+    public long scanStage(
+            byte[] codes, int tileOffset, int blockSize, byte[] tables, int shift, long slices, byte[] sums) {
         // The lookups are unrolled so that the tables stay in registers.
         ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0);
         ByteVector table1 = ByteVector.fromArray(BYTES, tables, BYTE_COUNT);
@@ -127,7 +248,7 @@ final class SimdScanKernels implements ScanKernels {
         for (long remaining = slices; remaining != 0; remaining &= remaining - 1) {
             int slice = Long.numberOfTrailingZeros(remaining);
             int row = slice * BYTE_COUNT;
-            int offset = (row >>> 6) * blockSize + (row & (BLOCK_ROW_COUNT - 1));
+            int offset = tileOffset + (row >>> 6) * blockSize + (row & (BLOCK_ROW_COUNT - 1));
             ByteVector even = loadColumn(codes, offset, 0).selectFrom(table0);
             ByteVector odd = loadColumn(codes, offset, 1).selectFrom(table1);
             even = even.lanewise(SUADD, loadColumn(codes, offset, 2).selectFrom(table2));
@@ -170,13 +291,32 @@ final class SimdScanKernels implements ScanKernels {
     }
 
     @Override
-    public void unpackBlock(byte[][] stages, int stage, int offset, byte[] codes) {
+    public void joinBlock(NibblePlanes planes, int block, byte[] columns, int offset) {
+        IntVector mask = IntVector.broadcast(INTS, (int) NibblePlanes.LOW_NIBBLES);
+        for (int index = 0; index < NibblePlanes.BLOCK_SIZE; index += BYTE_COUNT) {
+            int source = block * NibblePlanes.BLOCK_SIZE + index;
+            IntVector coarse =
+                    ByteVector.fromArray(BYTES, planes.coarse(), source).reinterpretAsInts();
+            IntVector fine = ByteVector.fromArray(BYTES, planes.fine(), source).reinterpretAsInts();
+            IntVector difference = coarse.lanewise(LSHR, 4).lanewise(XOR, fine).and(mask);
+            coarse.lanewise(XOR, difference.lanewise(LSHL, 4))
+                    .reinterpretAsBytes()
+                    .intoArray(columns, offset + index);
+            fine.lanewise(XOR, difference)
+                    .reinterpretAsBytes()
+                    .intoArray(columns, offset + NibblePlanes.BLOCK_SIZE + index);
+        }
+    }
+
+    @Override
+    public void unpackBlock(byte[][] stages, int stage, int firstOffset, int offset, byte[] codes, int codeOffset) {
         IntVector mask = IntVector.broadcast(INTS, (int) CodePacking.HIGH_BITS);
         byte[] lowParts = stages[stage - 3];
         byte[] middleParts = stages[stage - 2];
         byte[] highParts = stages[stage - 1];
         for (int index = offset; index < offset + CodeSegment.FULL_BLOCK_SIZE; index += BYTE_COUNT) {
-            IntVector low = ByteVector.fromArray(BYTES, lowParts, index).reinterpretAsInts();
+            IntVector low = ByteVector.fromArray(BYTES, lowParts, index - offset + firstOffset)
+                    .reinterpretAsInts();
             IntVector middle = ByteVector.fromArray(BYTES, middleParts, index).reinterpretAsInts();
             IntVector high = ByteVector.fromArray(BYTES, highParts, index).reinterpretAsInts();
             low.and(mask)
@@ -184,7 +324,7 @@ final class SimdScanKernels implements ScanKernels {
                     .or(middle.and(mask).lanewise(LSHR, 4))
                     .or(high.and(mask).lanewise(LSHR, 2))
                     .reinterpretAsBytes()
-                    .intoArray(codes, index);
+                    .intoArray(codes, index - offset + codeOffset);
         }
     }
 

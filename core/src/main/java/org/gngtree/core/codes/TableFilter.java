@@ -2,11 +2,11 @@ package org.gngtree.core.codes;
 
 import static org.gngtree.core.codes.CodeSegment.GROUP_STAGE_COUNT;
 import static org.gngtree.core.codes.CodeSegment.STAGE_AXIS_COUNT;
-import static org.gngtree.core.codes.CodeSegment.TILE_BLOCK_COUNT;
 import static org.gngtree.core.codes.ScanKernels.MAX_SUM;
 import static org.gngtree.core.codes.TileReader.SLICE_ROW_COUNT;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Excludes the rows whose cells are farther than a radius from a point or a box, by summing byte tables of squared gaps. Tables are filled when a stage is first
@@ -29,19 +29,19 @@ final class TableFilter {
     /** The norm of the centre of a ball; 0 for a box, whose corners have no rounding error. */
     final double pointNorm;
 
+    /** The cell of {@link #lower} on each axis of stage 0. */
+    final byte[] pointCells;
+
     private final CodeSegment segment;
     private final int maxShift;
-    private final byte[] pointCells;
     private final byte[][] tables;
-    private final byte[] boxSums = new byte[SLICE_ROW_COUNT];
     private double tableRadius = Double.POSITIVE_INFINITY;
+    private byte @Nullable [] nibbleTables;
     private boolean isBounded;
     /** The largest sum of a row in the ball. */
     private int threshold;
 
     private int filledStageCount;
-    /** The block after the last one in {@link #boxSums}. */
-    private int boxEndBlock;
 
     private TableFilter(CodeSegment segment, float[] lower, float[] upper, double pointNorm, int maxShift) {
         this.segment = segment;
@@ -84,7 +84,7 @@ final class TableFilter {
         }
         if (safeRadius < REFILL_RADIUS_RATIO * tableRadius || safeRadius > tableRadius) {
             tableRadius = safeRadius;
-            boxEndBlock = 0;
+            nibbleTables = null;
             filledStageCount = 0;
             fillTables(0, 0);
         }
@@ -102,25 +102,27 @@ final class TableFilter {
         return (int) (scaledRadius * scaledRadius);
     }
 
-    /** Returns the slices of the blocks of a tile whose boxes intersect the ball. Tiles must be passed in ascending order. */
-    long filterBoxes(int firstBlock) {
-        if (!isBounded) {
-            return -1;
+    /** Returns whether the radius can exclude a row. Only then are the threshold and the tables valid. */
+    boolean isBounded() {
+        return isBounded;
+    }
+
+    int getThreshold() {
+        return threshold;
+    }
+
+    /** Returns the result of {@link ScanKernels#coarsenTables} for stage 0. */
+    byte[] getNibbleTables() {
+        if (nibbleTables == null) {
+            nibbleTables = new byte[tables[0].length];
+            KERNELS.coarsenTables(tables[0], nibbleTables);
         }
-        if (firstBlock >= boxEndBlock) {
-            KERNELS.measureBoxes(segment, firstBlock, pointCells, tables[0], boxSums);
-            boxEndBlock = firstBlock + boxSums.length;
-        }
-        long blocks = KERNELS.selectSums(boxSums, 0, threshold) >>> (firstBlock + boxSums.length - boxEndBlock)
-                & TileReader.maskRange(0, TILE_BLOCK_COUNT);
-        if (TileReader.BLOCK_SLICE_COUNT == 1) {
-            return blocks;
-        }
-        long slices = 0;
-        for (; blocks != 0; blocks &= blocks - 1) {
-            slices |= TileReader.getSlicesOfBlock(Long.numberOfTrailingZeros(blocks));
-        }
-        return slices;
+        return nibbleTables;
+    }
+
+    /** Returns the tables of stage 0. */
+    byte[] getFirstTables() {
+        return tables[0];
     }
 
     /**
@@ -142,6 +144,7 @@ final class TableFilter {
             }
             survivors = KERNELS.scanStage(
                     tile.readStage(stage, survivors),
+                    tile.getOffset(stage, 0),
                     segment.getBlockSize(stage),
                     tables[stage],
                     shift,

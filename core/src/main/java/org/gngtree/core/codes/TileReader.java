@@ -11,13 +11,15 @@ final class TileReader {
     static final int SLICE_ROW_COUNT = ScanKernels.SELECTED.getSliceRowCount();
     static final int BLOCK_SLICE_COUNT = BLOCK_ROW_COUNT / SLICE_ROW_COUNT;
 
-    final CodeSegment segment;
+    private static final byte[] NO_COLUMNS = {};
+
+    CodeSegment segment;
     /** The current probe's sum of table entries for each row. */
     final byte[] sums = new byte[TILE_ROW_COUNT];
     /** The current probe's squared distance from each lane of a decoded block. */
     final float[] squaredDistances = new float[BLOCK_ROW_COUNT];
 
-    private final ColumnStore columnStore;
+    private ColumnStore columnStore;
 
     /** The columns of each stage, or the buffer into which it is unpacked. */
     private final byte[][] stages;
@@ -34,6 +36,7 @@ final class TileReader {
         this.segment = segment;
         columnStore = segment.getColumnStore();
         stages = new byte[segment.stageCount][];
+        Arrays.fill(stages, NO_COLUMNS);
         isStageCurrent = new boolean[segment.stageCount];
         loadedSlices = new long[segment.stageCount];
         positions = new float[CodeBasis.padDimension(segment.basis.dimension)];
@@ -46,6 +49,30 @@ final class TileReader {
 
     static long getSlicesOfBlock(int blockInTile) {
         return ((1L << BLOCK_SLICE_COUNT) - 1) << (blockInTile * BLOCK_SLICE_COUNT);
+    }
+
+    /** Returns the slices of the blocks in the mask {@code blocks}. */
+    static long getSlicesOfBlocks(long blocks) {
+        if (BLOCK_SLICE_COUNT == 1) {
+            return blocks;
+        }
+        long slices = 0;
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            slices |= getSlicesOfBlock(Long.numberOfTrailingZeros(remaining));
+        }
+        return slices;
+    }
+
+    /** Continues with another segment of the same dimension, and keeps the buffers. */
+    void selectSegment(CodeSegment selectedSegment) {
+        for (int stage = 0; stage < stages.length && columnStore instanceof ColumnStore.OnHeap; stage++) {
+            if (!isBuffered(stage)) {
+                // These are the columns of the previous segment, which must not be overwritten as a buffer.
+                stages[stage] = NO_COLUMNS;
+            }
+        }
+        segment = selectedSegment;
+        columnStore = segment.getColumnStore();
     }
 
     void selectTile(int selectedTile) {
@@ -65,11 +92,17 @@ final class TileReader {
             loadStage(stage);
         }
         byte[] codes = stages[stage];
+        NibblePlanes planes = columnStore.planes();
         for (long missing = slices & ~loadedSlices[stage]; missing != 0; missing &= ~loadedSlices[stage]) {
             int block = Long.numberOfTrailingZeros(missing) / BLOCK_SLICE_COUNT;
-            int offset = block * segment.getBlockSize(stage);
-            if (isPacked) {
-                ScanKernels.SELECTED.unpackBlock(stages, stage, offset, codes);
+            int offset = getOffset(stage, block);
+            if (stage == 0 && planes != null) {
+                ScanKernels.SELECTED.joinBlock(planes, columnStore.getFirstBlock(tile) + block, codes, offset);
+            } else if (isPacked) {
+                int firstStage = stage + 1 - CodeSegment.GROUP_STAGE_COUNT;
+                readStage(firstStage, getSlicesOfBlock(block));
+                ScanKernels.SELECTED.unpackBlock(
+                        stages, stage, getOffset(firstStage, block), getOffset(stage - 1, block), codes, offset);
             } else if (BLOCK_SLICE_COUNT > 1) {
                 // Narrow vectors execute too many instructions per cache line to reach the next misses by themselves.
                 prefetchBlock(codes, offset);
@@ -79,15 +112,24 @@ final class TileReader {
         return codes;
     }
 
+    /** Returns where a block starts in the result of {@link #readStage}. */
+    int getOffset(int stage, int blockInTile) {
+        return ((isBuffered(stage) ? 0 : columnStore.getFirstBlock(tile)) + blockInTile) * segment.getBlockSize(stage);
+    }
+
+    private boolean isBuffered(int stage) {
+        return CodeSegment.isPacked(stage) || (stage == 0 && columnStore.planes() != null);
+    }
+
     private void loadStage(int stage) {
-        if (CodeSegment.isPacked(stage)) {
+        if (isBuffered(stage)) {
             for (int source = stage - stage % CodeSegment.GROUP_STAGE_COUNT; source < stage; source++) {
                 if (!isStageCurrent[source]) {
                     loadStage(source);
                 }
             }
-            if (stages[stage] == null) {
-                stages[stage] = new byte[segment.getBlockCount(0) * CodeSegment.FULL_BLOCK_SIZE];
+            if (stages[stage].length == 0) {
+                stages[stage] = new byte[CodeSegment.TILE_BLOCK_COUNT * CodeSegment.FULL_BLOCK_SIZE];
             }
         } else {
             columnStore.loadStage(tile, stage, stages);
@@ -106,7 +148,7 @@ final class TileReader {
     float[] readPositions(int rowInTile) {
         for (int stage = 0; stage < segment.stageCount; stage++) {
             byte[] codes = readStage(stage, 1L << (rowInTile / SLICE_ROW_COUNT));
-            int offset = rowInTile / BLOCK_ROW_COUNT * segment.getBlockSize(stage) + rowInTile % BLOCK_ROW_COUNT;
+            int offset = getOffset(stage, rowInTile / BLOCK_ROW_COUNT) + rowInTile % BLOCK_ROW_COUNT;
             // An axis past the dimension gets an arbitrary position, which its grid maps to 0.
             for (int column = 0; column < STAGE_AXIS_COUNT; column++) {
                 positions[stage * STAGE_AXIS_COUNT + column] =
@@ -123,7 +165,7 @@ final class TileReader {
         }
         for (int stage = 0; stage < segment.stageCount; stage++) {
             byte[] codes = readStage(stage, getSlicesOfBlock(blockInTile));
-            int offset = blockInTile * segment.getBlockSize(stage);
+            int offset = getOffset(stage, blockInTile);
             int axisCount = segment.getAxisCount(stage);
             for (int column = 0; column < axisCount; column++) {
                 BlockKernels.SELECTED.decodeColumn(

@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 
 /** An open immutable file with thread-safe positional reads. */
 public interface ByteSource extends Closeable {
+    /** A piece of this size stays in the L2 cache while it is verified and decoded. */
+    int CACHED_PIECE_SIZE = 256 * 1024;
+
     long getSize() throws IOException;
 
     /**
@@ -16,10 +19,35 @@ public interface ByteSource extends Closeable {
     void readFully(long position, ByteBuffer destination) throws IOException;
 
     /**
+     * Passes the bytes from {@code position} to {@code endPosition} to {@code visitor} in consecutive pieces. The size of each
+     * piece but the last is a multiple of {@code unitSize}, which is at most 64 KiB.
+     *
+     * @throws CorruptDataException if the file ends before {@code endPosition}
+     */
+    default void visitPieces(long position, long endPosition, int unitSize, PieceVisitor visitor) throws IOException {
+        int pieceSize = Math.max(1, CACHED_PIECE_SIZE / unitSize) * unitSize;
+        ByteBuffer piece = ByteBuffer.allocate((int) Math.min(pieceSize, endPosition - position));
+        for (long next = position; next < endPosition; next += pieceSize) {
+            readFully(next, piece.clear().limit((int) Math.min(pieceSize, endPosition - next)));
+            visitor.visitPiece(next, piece.flip());
+        }
+    }
+
+    /**
      * Returns a view for many small reads of cached bytes, which is closed with this source. If the file is truncated or the disk
      * fails, a read may deliver wrong bytes, and an {@link InternalError} soon after, so the caller must verify checksums and catch it.
      */
     default ByteSource mapContents() {
         return this;
+    }
+
+    /** Hints that {@code size} bytes at {@code position} will be read soon, without waiting for the disk. */
+    default void prefetchRange(long position, long size) {}
+
+    /** Receives the pieces of a range of a file. */
+    @FunctionalInterface
+    interface PieceVisitor {
+        /** Index 0 of {@code piece} holds the byte at {@code position}. The buffer is valid only during the call. */
+        void visitPiece(long position, ByteBuffer piece) throws IOException;
     }
 }

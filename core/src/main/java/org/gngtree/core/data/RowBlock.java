@@ -77,9 +77,18 @@ public final class RowBlock {
     /** Appends rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]} of {@code source}. */
     public void addRows(RowBlock source, int[] rowIndexes, int start, int end) {
         int firstRow = reserveRows(end - start);
+        // In a loop of their own, the cache misses of the ids overlap.
+        for (int position = start; position < end; position++) {
+            ids[firstRow + position - start] = source.ids[rowIndexes[position]];
+        }
         for (int position = start; position < end; ) {
             int runLength = measureRun(rowIndexes, position, end);
-            copyRows(source, rowIndexes[position], firstRow + position - start, runLength);
+            System.arraycopy(
+                    source.values,
+                    rowIndexes[position] * dimension,
+                    values,
+                    (firstRow + position - start) * dimension,
+                    runLength * dimension);
             position += runLength;
         }
     }

@@ -3,7 +3,7 @@ package org.gngtree.core.filter;
 import org.gngtree.core.kernel.Kernels;
 
 /**
- * The inner loops of {@link Region} and {@link SplitPlanes}. The last bits of an estimate depend on the vector width.
+ * The inner loops of {@link Region}, {@link BoxColumns} and {@link SplitPlanes}. The last bits of an estimate depend on the vector width.
  */
 interface RegionKernels {
     RegionKernels SELECTED = Kernels.isSimd() ? new SimdRegionKernels() : new ScalarRegionKernels();
@@ -16,6 +16,12 @@ interface RegionKernels {
 
     /** Estimates the squared distance from {@code vector} to the nearest point of a box. */
     double estimateSquaredBoxDistance(float[] vector, float[] lower, float[] upper);
+
+    /**
+     * Returns those of the mask {@code boxes} that have, on each axis of {@code query}, at least its lower cell in the columns from
+     * {@code highOffset}, and at most its upper cell in those from {@code lowOffset}.
+     */
+    long selectBoxes(byte[] cells, int highOffset, int lowOffset, int axisStride, QueryCells query, long boxes);
 
     /** Adds the first {@code rowCount} rows of {@code values} to {@code sums}, in row order. */
     void addRows(float[] values, int rowCount, double[] sums);

@@ -13,6 +13,21 @@ final class ScalarRegionKernels implements RegionKernels {
     }
 
     @Override
+    public long selectBoxes(byte[] cells, int highOffset, int lowOffset, int axisStride, QueryCells query, long boxes) {
+        long remaining = boxes;
+        for (int index = 0; index < query.axisCount && remaining != 0; index++) {
+            for (long untested = remaining; untested != 0; untested &= untested - 1) {
+                int offset = query.axes[index] * axisStride + Long.numberOfTrailingZeros(untested);
+                if (cells[offset + highOffset] < query.lowerCells[index]
+                        || cells[offset + lowOffset] > query.upperCells[index]) {
+                    remaining ^= Long.lowestOneBit(untested);
+                }
+            }
+        }
+        return remaining;
+    }
+
+    @Override
     public void addRows(float[] values, int rowCount, double[] sums) {
         addRowsFrom(0, values, rowCount, sums);
     }

@@ -1,9 +1,11 @@
 package org.gngtree.core.filter;
 
+import static org.gngtree.core.kernel.PreferredSpecies.BYTES;
 import static org.gngtree.core.kernel.PreferredSpecies.DOUBLES;
 import static org.gngtree.core.kernel.PreferredSpecies.FLOATS;
 import static org.gngtree.core.kernel.PreferredSpecies.loadDoubles;
 
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
@@ -39,6 +41,24 @@ final class SimdRegionKernels implements RegionKernels {
         }
         return sums.reduceLanes(VectorOperators.ADD) / 4
                 + ReferenceDistance.computeSquaredBoxDistance(vector, lower, upper, axis);
+    }
+
+    @Override
+    public long selectBoxes(byte[] cells, int highOffset, int lowOffset, int axisStride, QueryCells query, long boxes) {
+        long remaining = boxes;
+        for (int index = 0; index < query.axisCount && remaining != 0; index++) {
+            int offset = query.axes[index] * axisStride;
+            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+                long below = ByteVector.fromArray(BYTES, cells, offset + highOffset + lane)
+                        .compare(VectorOperators.LT, query.lowerCells[index])
+                        .toLong();
+                long above = ByteVector.fromArray(BYTES, cells, offset + lowOffset + lane)
+                        .compare(VectorOperators.GT, query.upperCells[index])
+                        .toLong();
+                remaining &= ~((below | above) << lane);
+            }
+        }
+        return remaining;
     }
 
     @Override

@@ -67,6 +67,16 @@ public final class SplitPlanes {
         return lowerBound * MAX_EXPECTED_GROWTH >= limit;
     }
 
+    /** Returns the heap size of the arrays. */
+    public long getMemoryBytes() {
+        return childCount * estimateChildBytes(dimension, childCount);
+    }
+
+    /** Returns one child's part of {@link #getMemoryBytes}. */
+    public static long estimateChildBytes(int dimension, int childCount) {
+        return (long) dimension * Float.BYTES + (2L * childCount + 1) * Double.BYTES;
+    }
+
     private double[] measureCentres(float[] vector) {
         double[] distances = new double[childCount];
         for (int child = 0; child < childCount; child++) {

@@ -20,6 +20,23 @@ public record BlockLayout(long position, int recordSize, int recordCount, long s
         return getBlockRecordCount() * recordSize + Integer.BYTES;
     }
 
+    /** Returns the position of the block that holds {@code record}. */
+    long getBlockPosition(int record) {
+        return position + (long) (record / getBlockRecordCount()) * getBlockSize();
+    }
+
+    /** Returns the end of the block that holds the record before {@code endRecord}. */
+    long getBlockEndPosition(int endRecord) {
+        return Math.min(
+                getEndPosition(), position + (long) Math.ceilDiv(endRecord, getBlockRecordCount()) * getBlockSize());
+    }
+
+    /** Returns the number of records before {@code blockPosition}, which is the start or the end of a block. */
+    int countRecordsBefore(long blockPosition) {
+        return (int)
+                Math.min(recordCount, Math.ceilDiv(blockPosition - position, getBlockSize()) * getBlockRecordCount());
+    }
+
     public long getEndPosition() {
         return position
                 + (long) recordCount * recordSize

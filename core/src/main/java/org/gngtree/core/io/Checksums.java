@@ -1,5 +1,6 @@
 package org.gngtree.core.io;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.gngtree.core.kernel.Hashes;
 
@@ -19,6 +20,17 @@ public final class Checksums {
      * another file do not pass.
      */
     static int computeSaltedCrc(byte[] bytes, int offset, int length, long salt, long filePosition) {
-        return computeCrc(bytes, offset, length) ^ (int) Hashes.combine(salt, filePosition);
+        return addSalt(computeCrc(bytes, offset, length), salt, filePosition);
+    }
+
+    /** Returns the salted CRC32C of the remaining {@code bytes}, and consumes them. */
+    static int computeSaltedCrc(ByteBuffer bytes, long salt, long filePosition) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return addSalt((int) crc.getValue(), salt, filePosition);
+    }
+
+    private static int addSalt(int crc, long salt, long filePosition) {
+        return crc ^ (int) Hashes.combine(salt, filePosition);
     }
 }

@@ -2,11 +2,13 @@ package org.gngtree.core.io;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.gngtree.core.data.ByteSource;
@@ -24,6 +26,7 @@ public final class FileByteSource implements ByteSource {
     private final @Nullable LongSupplier clock;
     private final ReentrantLock reopenLock = new ReentrantLock();
     private volatile FileChannel channel;
+    private volatile @Nullable MemorySegment mapping;
     private boolean closed; // Guarded by reopenLock.
     private @Nullable Arena mappingArena; // Guarded by reopenLock.
 
@@ -37,7 +40,7 @@ public final class FileByteSource implements ByteSource {
         return new FileByteSource(path, FileChannel.open(path), null);
     }
 
-    /** Opens a file that supports {@link #mapContents}, which needs a {@code clock} of monotonic nanoseconds. */
+    /** Opens a file that supports {@link #prefetchRange} and {@link #mapContents}, which needs a {@code clock} of monotonic nanoseconds. */
     public static FileByteSource openMappable(Path path, LongSupplier clock) throws IOException {
         return new FileByteSource(path, FileChannel.open(path), clock);
     }
@@ -59,21 +62,16 @@ public final class FileByteSource implements ByteSource {
     }
 
     @Override
-    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this source.
     public ByteSource mapContents() {
-        if (clock == null) {
-            return this;
-        }
-        reopenLock.lock();
-        try {
-            long size = getSize();
-            mappingArena = mappingArena == null ? Arena.ofShared() : mappingArena;
-            return new MappedByteSource(this, channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mappingArena), clock);
-        } catch (IOException | UnsupportedOperationException exception) {
-            // A mapping only saves time.
-            return this;
-        } finally {
-            reopenLock.unlock();
+        MemorySegment contents = tryMapFile();
+        return contents == null ? this : new MappedByteSource(this, contents, Objects.requireNonNull(clock));
+    }
+
+    @Override
+    public void prefetchRange(long position, long size) {
+        MemorySegment contents = tryMapFile();
+        if (contents != null) {
+            PagePrefetcher.prefetchRange(contents, position, size);
         }
     }
 
@@ -86,6 +84,29 @@ public final class FileByteSource implements ByteSource {
             }
             closed = true;
             channel.close();
+        } finally {
+            reopenLock.unlock();
+        }
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this source.
+    private @Nullable MemorySegment tryMapFile() {
+        if (clock == null || mapping != null) {
+            return mapping;
+        }
+        reopenLock.lock();
+        try {
+            long size = getSize();
+            if (mappingArena == null) {
+                mappingArena = Arena.ofShared();
+            }
+            if (mapping == null) {
+                mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mappingArena);
+            }
+            return mapping;
+        } catch (IOException | UnsupportedOperationException exception) {
+            // A mapping only saves time.
+            return null;
         } finally {
             reopenLock.unlock();
         }

@@ -20,4 +20,9 @@ public final class FloatCodec {
             byte[] source, int sourceOffset, float[] destination, int destinationOffset, int count) {
         MemorySegment.copy(MemorySegment.ofArray(source), LAYOUT, sourceOffset, destination, destinationOffset, count);
     }
+
+    static void decodeFloats(
+            MemorySegment source, int sourceOffset, float[] destination, int destinationOffset, int count) {
+        MemorySegment.copy(source, LAYOUT, sourceOffset, destination, destinationOffset, count);
+    }
 }

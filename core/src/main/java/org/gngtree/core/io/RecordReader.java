@@ -1,7 +1,9 @@
 package org.gngtree.core.io;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.gngtree.core.data.Buffers;
@@ -13,8 +15,7 @@ import org.gngtree.core.data.CorruptDataException;
  * {@link #locateRecord} verifies a block when a record in it is used. Not thread-safe.
  */
 public final class RecordReader {
-    /** A read of this size stays in the L2 cache while it is verified and decoded. */
-    private static final int MAX_READ_SIZE = 256 * 1024;
+    private static final int MAX_READ_SIZE = ByteSource.CACHED_PIECE_SIZE;
 
     /** Copying a gap of one page costs about as much as another system call. */
     private static final int MAX_GAP_SIZE = 4096;
@@ -34,6 +35,78 @@ public final class RecordReader {
         return Math.max(1, MAX_READ_SIZE / layout.getBlockSize()) * layout.getBlockRecordCount();
     }
 
+    /** Verifies the float32 records from {@code firstRecord} to {@code endRecord}, and copies them to the start of {@code destination}. */
+    public static void readRows(
+            ByteSource source, BlockLayout layout, int firstRecord, int endRecord, float[] destination)
+            throws IOException {
+        Objects.checkFromIndexSize(
+                0, (endRecord - firstRecord) * (layout.recordSize() / Float.BYTES), destination.length);
+        streamRows(source, layout, firstRecord, endRecord, destination, (_, _) -> {});
+    }
+
+    /**
+     * Like {@link #readRows}, in batches that each overwrite {@code buffer} and fill it, except the last. The size of the reads does not
+     * depend on the buffer, so they can suit the device while the batches suit the processor's cache.
+     */
+    public static void streamRows(
+            ByteSource source, BlockLayout layout, int firstRecord, int endRecord, float[] buffer, BatchVisitor visitor)
+            throws IOException {
+        Objects.checkFromToIndex(firstRecord, endRecord, layout.recordCount());
+        int capacity = buffer.length / (layout.recordSize() / Float.BYTES);
+        source.visitPieces(
+                layout.getBlockPosition(firstRecord),
+                layout.getBlockEndPosition(endRecord),
+                layout.getBlockSize(),
+                (position, piece) -> {
+                    int pieceEnd = Math.min(endRecord, layout.countRecordsBefore(position + piece.limit()));
+                    for (int start = Math.max(firstRecord, layout.countRecordsBefore(position)); start < pieceEnd; ) {
+                        int batchStart = start - (start - firstRecord) % capacity;
+                        int batchEnd = batchStart + Math.min(capacity, endRecord - batchStart);
+                        int end = Math.min(batchEnd, pieceEnd);
+                        long startPosition = layout.getBlockPosition(start);
+                        ByteBuffer blocks = piece.slice((int) (startPosition - position), (int)
+                                (layout.getBlockEndPosition(end) - startPosition));
+                        decodeBlocks(layout, startPosition, blocks, batchStart, batchEnd, buffer);
+                        if (end == batchEnd) {
+                            visitor.visitBatch(batchStart, batchEnd - batchStart);
+                        }
+                        start = end;
+                    }
+                });
+    }
+
+    private static void decodeBlocks(
+            BlockLayout layout, long position, ByteBuffer blocks, int firstRecord, int endRecord, float[] destination)
+            throws CorruptDataException {
+        int blockSize = layout.getBlockSize();
+        int blockRecordCount = layout.getBlockRecordCount();
+        int dimension = layout.recordSize() / Float.BYTES;
+        int record = layout.countRecordsBefore(position);
+        MemorySegment segment = MemorySegment.ofBuffer(blocks.order(ByteOrder.LITTLE_ENDIAN));
+        ByteBuffer data = blocks.duplicate();
+        for (int offset = 0; offset < blocks.limit(); offset += blockSize, record += blockRecordCount) {
+            int start = Math.max(record, firstRecord);
+            int count = Math.min(blockRecordCount, endRecord - record) - (start - record);
+            // The copy comes first, because it loads the block into the cache faster than the checksum does.
+            FloatCodec.decodeFloats(
+                    segment,
+                    offset + (start - record) * layout.recordSize(),
+                    destination,
+                    (start - firstRecord) * dimension,
+                    count * dimension);
+            int dataEnd = Math.min(offset + blockSize, blocks.limit()) - Integer.BYTES;
+            if (blocks.getInt(dataEnd)
+                    != Checksums.computeSaltedCrc(
+                            data.limit(dataEnd).position(offset), layout.salt(), position + offset)) {
+                throw createChecksumError(position + offset);
+            }
+        }
+    }
+
+    private static CorruptDataException createChecksumError(long position) {
+        return new CorruptDataException("block at position " + position + " fails its checksum");
+    }
+
     /** Reads the blocks that hold the records from {@code firstRecord} to {@code endRecord}, exclusive. */
     public void loadRecords(ByteSource source, BlockLayout layout, int firstRecord, int endRecord) throws IOException {
         Objects.checkFromToIndex(firstRecord, endRecord, layout.recordCount());
@@ -41,12 +114,10 @@ public final class RecordReader {
         recordSize = layout.recordSize();
         blockRecordCount = layout.getBlockRecordCount();
         blockSize = layout.getBlockSize();
-        int firstBlock = firstRecord / blockRecordCount;
-        firstLoadedRecord = firstBlock * blockRecordCount;
-        loadedPosition = layout.position() + (long) firstBlock * blockSize;
+        firstLoadedRecord = firstRecord - firstRecord % blockRecordCount;
+        loadedPosition = layout.getBlockPosition(firstRecord);
         verifiedBlock = -1;
-        long endPosition = layout.position() + (long) Math.ceilDiv(endRecord, blockRecordCount) * blockSize;
-        int size = Math.toIntExact(Math.min(endPosition, layout.getEndPosition()) - loadedPosition);
+        int size = Math.toIntExact(layout.getBlockEndPosition(endRecord) - loadedPosition);
         if (size + Long.BYTES > bytes.length) {
             bytes = new byte[Math.max(size, Math.min(2 * bytes.length, MAX_READ_SIZE)) + Long.BYTES];
             buffer = Buffers.wrap(bytes);
@@ -63,7 +134,7 @@ public final class RecordReader {
             long position = loadedPosition + blockOffset;
             if (buffer.getInt(blockOffset + dataSize)
                     != Checksums.computeSaltedCrc(bytes, blockOffset, dataSize, salt, position)) {
-                throw new CorruptDataException("block at position " + position + " fails its checksum");
+                throw createChecksumError(position);
             }
             verifiedBlock = block;
         }
@@ -82,20 +153,45 @@ public final class RecordReader {
     public void visitRows(ByteSource source, BlockLayout layout, int[] records, ObjIntConsumer<float[]> visitor)
             throws IOException {
         float[] values = new float[layout.recordSize() / Float.BYTES];
-        int maxDistance = 1 + MAX_GAP_SIZE / layout.recordSize();
-        int maxLoadCount = getMaxLoadCount(layout);
         for (int index = 0; index < records.length; ) {
-            int end = index + 1;
-            while (end < records.length
-                    && Integer.compareUnsigned(records[end] - records[end - 1], maxDistance) <= 0
-                    && records[end] - records[index] < maxLoadCount) {
-                end++;
-            }
+            int end = findReadEnd(layout, records, index);
             loadRecords(source, layout, records[index], records[end - 1] + 1);
             for (; index < end; index++) {
                 FloatCodec.decodeFloats(bytes, locateRecord(records[index]), values, 0, values.length);
                 visitor.accept(values, index);
             }
         }
+    }
+
+    /** Receives the batches of {@link #streamRows}. */
+    @FunctionalInterface
+    public interface BatchVisitor {
+        /** The buffer starts with {@code recordCount} verified records from {@code firstRecord} on. */
+        void visitBatch(int firstRecord, int recordCount);
+    }
+
+    /**
+     * Announces the reads of {@link #visitRows}, so that the disk serves them concurrently. That takes a fifth of the time for
+     * uncached records; see journal/row-prefetch.md.
+     */
+    public static void prefetchRows(ByteSource source, BlockLayout layout, int[] records) {
+        for (int index = 0; index < records.length; ) {
+            long position = layout.getBlockPosition(records[index]);
+            index = findReadEnd(layout, records, index);
+            source.prefetchRange(position, layout.getBlockEndPosition(records[index - 1] + 1) - position);
+        }
+    }
+
+    /** Returns the index after the last of the {@code records} that share a read with the one at {@code index}. */
+    private static int findReadEnd(BlockLayout layout, int[] records, int index) {
+        int maxDistance = 1 + MAX_GAP_SIZE / layout.recordSize();
+        int maxLoadCount = getMaxLoadCount(layout);
+        int end = index + 1;
+        while (end < records.length
+                && Integer.compareUnsigned(records[end] - records[end - 1], maxDistance) <= 0
+                && records[end] - records[index] < maxLoadCount) {
+            end++;
+        }
+        return end;
     }
 }

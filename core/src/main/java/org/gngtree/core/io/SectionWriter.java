@@ -51,8 +51,17 @@ public final class SectionWriter {
         writeFrame(payload);
     }
 
-    /** Writes a {@link BlockLayout} section, calling {@code encoder} for each record in ascending order. */
+    /** Like {@link #writeBlocks}, with one call of {@code encoder} per record. */
     public void writeRecords(int recordSize, int recordCount, RecordEncoder encoder) throws IOException {
+        writeBlocks(recordSize, recordCount, (firstRecord, count, bytes, offset) -> {
+            for (int index = 0; index < count; index++) {
+                encoder.encodeRecord(firstRecord + index, bytes, offset + index * recordSize);
+            }
+        });
+    }
+
+    /** Writes a {@link BlockLayout} section, calling {@code encoder} for each block in ascending order. */
+    public void writeBlocks(int recordSize, int recordCount, BlockEncoder encoder) throws IOException {
         BlockLayout layout = new BlockLayout(position, recordSize, recordCount, salt);
         int blockRecordCount = layout.getBlockRecordCount();
         int blockSize = layout.getBlockSize();
@@ -66,12 +75,10 @@ public final class SectionWriter {
         int offset = 0;
         for (int record = 0; record < recordCount; ) {
             int blockOffset = offset;
-            for (int endRecord = record + Math.min(blockRecordCount, recordCount - record);
-                    record < endRecord;
-                    record++) {
-                encoder.encodeRecord(record, bytes, offset);
-                offset += recordSize;
-            }
+            int count = Math.min(blockRecordCount, recordCount - record);
+            encoder.encodeRecords(record, count, bytes, offset);
+            record += count;
+            offset += count * recordSize;
             buffer.putInt(
                     offset,
                     Checksums.computeSaltedCrc(bytes, blockOffset, offset - blockOffset, salt, position + blockOffset));
@@ -97,5 +104,12 @@ public final class SectionWriter {
     public interface RecordEncoder {
         /** Stores one record at {@code offset} of {@code destination}. It may overwrite the next eight bytes too. */
         void encodeRecord(int record, byte[] destination, int offset);
+    }
+
+    /** Serializes the records of a block. */
+    @FunctionalInterface
+    public interface BlockEncoder {
+        /** Stores {@code count} records, from {@code firstRecord} on, at {@code offset} of {@code destination}. */
+        void encodeRecords(int firstRecord, int count, byte[] destination, int offset);
     }
 }

@@ -42,8 +42,9 @@ interface KernelSet {
     long hashRow(float[] values, int offset, int dimension);
 
     /** See {@link PlanePacking#packPlanes}. */
-    boolean packPlanes(float[] values, int offset, int planeLength, int base, int[] words, int[] highBits);
+    boolean packPlanes(
+            float[] values, int offset, int planeLength, int base, int[] words, int[] exponents, int[] highBits);
 
     /** See {@link PlanePacking#unpackPlanes}. */
-    void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset);
+    void unpackPlanes(int[] words, int[] exponents, int planeLength, int base, float[] values, int offset);
 }

@@ -1,5 +1,6 @@
 package org.gngtree.core.kernel;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,9 @@ public final class NearestCentreFinder {
 
     private long wideSlots;
 
+    /** The offset of the last row of this batch that equals its nearest centre, or -1. */
+    private int centreRowOffset;
+
     public NearestCentreFinder(CentreSet centres) {
         this.centres = centres.addPadding();
         Kernels.prefetchArray(this.centres.getColumns());
@@ -53,6 +57,7 @@ public final class NearestCentreFinder {
             }
         }
         wideSlots = 0;
+        centreRowOffset = -1;
         for (int slot = 0; slot < rowCount; slot++) {
             if (nearestKeys[slot] < MIN_ACCURATE_KEY || nearestKeys[slot] > MAX_ACCURATE_KEY) {
                 matchInFloat64(values, rowIndexes[start + slot] * centres.getDimension(), slot);
@@ -98,11 +103,19 @@ public final class NearestCentreFinder {
 
     /** Duplicated rows coincide with their centre; their distance of zero is exact and needs no float64 pass. */
     private boolean equalsNearestCentre(float[] values, int offset, int slot) {
-        for (int axis = 0; axis < centres.getDimension(); axis++) {
+        int dimension = centres.getDimension();
+        // Two rows compare with SIMD instructions, which the columns of the centres do not allow.
+        if (centreRowOffset >= 0
+                && Arrays.equals(
+                        values, offset, offset + dimension, values, centreRowOffset, centreRowOffset + dimension)) {
+            return true;
+        }
+        for (int axis = 0; axis < dimension; axis++) {
             if (values[offset + axis] != centres.getCoordinate(getNearestCentre(slot), axis)) {
                 return false;
             }
         }
+        centreRowOffset = offset;
         return true;
     }
 

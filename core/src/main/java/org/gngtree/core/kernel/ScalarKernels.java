@@ -1,5 +1,10 @@
 package org.gngtree.core.kernel;
 
+import static org.gngtree.core.kernel.PlanePacking.EXPONENT_BITS;
+import static org.gngtree.core.kernel.PlanePacking.EXPONENT_MASK;
+import static org.gngtree.core.kernel.PlanePacking.EXPONENT_SHIFT;
+import static org.gngtree.core.kernel.PlanePacking.HALF_PLANE_COUNT;
+
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
 
@@ -122,43 +127,67 @@ final class ScalarKernels implements KernelSet {
     }
 
     @Override
-    public boolean packPlanes(float[] values, int offset, int planeLength, int base, int[] words, int[] highBits) {
-        return packPlanesFrom(0, values, offset, planeLength, base, words, highBits);
+    public boolean packPlanes(
+            float[] values, int offset, int planeLength, int base, int[] words, int[] exponents, int[] highBits) {
+        return packPlanesFrom(0, values, offset, planeLength, base, words, exponents, highBits);
     }
 
     static boolean packPlanesFrom(
-            int firstColumn, float[] values, int offset, int planeLength, int base, int[] words, int[] highBits) {
-        int lostBits = 0;
+            int firstColumn,
+            float[] values,
+            int offset,
+            int planeLength,
+            int base,
+            int[] words,
+            int[] exponents,
+            int[] highBits) {
+        boolean hasLostBits = false;
         for (int column = firstColumn; column < planeLength; column++) {
-            int lastWord = PlanePacking.toWord(values[offset + PlanePacking.LAST_PLANE * planeLength + column], base);
-            int allBits = lastWord;
-            for (int plane = 0; plane < PlanePacking.LAST_PLANE; plane++) {
-                int index = plane * planeLength + column;
-                int word = PlanePacking.toWord(values[offset + index], base);
-                allBits |= word;
-                words[index] = (word << PlanePacking.SPARE_BITS) | (lastWord & PlanePacking.SPARE_MASK);
-                lastWord >>>= PlanePacking.SPARE_BITS;
+            int allBits = 0;
+            int exponentBits = 0;
+            for (int half = 0; half < 2; half++) {
+                int start = offset + half * HALF_PLANE_COUNT * planeLength + column;
+                int lastWord = PlanePacking.toWord(values[start + 3 * planeLength], base);
+                allBits |= lastWord;
+                for (int plane = 0; plane < 3; plane++) {
+                    int word = PlanePacking.toWord(values[start + plane * planeLength], base);
+                    allBits |= word;
+                    exponentBits = (exponentBits << EXPONENT_BITS) | ((word >>> EXPONENT_SHIFT) & EXPONENT_MASK);
+                    words[(3 * half + plane) * planeLength + column] =
+                            (word << Byte.SIZE) | ((lastWord >>> (plane * Byte.SIZE)) & 0xFF);
+                }
+                exponentBits = (exponentBits << EXPONENT_BITS) | ((lastWord >>> EXPONENT_SHIFT) & EXPONENT_MASK);
             }
+            exponents[column] = exponentBits;
             highBits[column] = allBits >>> PlanePacking.LOW_BITS;
-            lostBits |= highBits[column];
+            hasLostBits |= highBits[column] != 0;
         }
-        return lostBits != 0;
+        return hasLostBits;
     }
 
     @Override
-    public void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset) {
-        unpackPlanesFrom(0, words, planeLength, base, values, offset);
+    public void unpackPlanes(int[] words, int[] exponents, int planeLength, int base, float[] values, int offset) {
+        unpackPlanesFrom(0, words, exponents, planeLength, base, values, offset);
     }
 
-    static void unpackPlanesFrom(int firstColumn, int[] words, int planeLength, int base, float[] values, int offset) {
+    static void unpackPlanesFrom(
+            int firstColumn, int[] words, int[] exponents, int planeLength, int base, float[] values, int offset) {
         for (int column = firstColumn; column < planeLength; column++) {
-            int lastWord = 0;
-            for (int plane = PlanePacking.LAST_PLANE - 1; plane >= 0; plane--) {
-                int index = plane * planeLength + column;
-                values[offset + index] = PlanePacking.toValue(words[index] >>> PlanePacking.SPARE_BITS, base);
-                lastWord = (lastWord << PlanePacking.SPARE_BITS) | (words[index] & PlanePacking.SPARE_MASK);
+            int exponentBits = Integer.rotateRight(exponents[column], EXPONENT_BITS);
+            for (int half = 0; half < 2; half++) {
+                int start = offset + half * HALF_PLANE_COUNT * planeLength + column;
+                int lastWord = 0;
+                for (int plane = 0; plane < 3; plane++) {
+                    int packed = words[(3 * half + plane) * planeLength + column];
+                    values[start + plane * planeLength] = PlanePacking.toValue(
+                            (packed >>> Byte.SIZE) | (exponentBits & (EXPONENT_MASK << EXPONENT_SHIFT)), base);
+                    exponentBits = Integer.rotateLeft(exponentBits, EXPONENT_BITS);
+                    lastWord |= (packed & 0xFF) << (plane * Byte.SIZE);
+                }
+                values[start + 3 * planeLength] =
+                        PlanePacking.toValue(lastWord | (exponentBits & (EXPONENT_MASK << EXPONENT_SHIFT)), base);
+                exponentBits = Integer.rotateLeft(exponentBits, EXPONENT_BITS);
             }
-            values[offset + PlanePacking.LAST_PLANE * planeLength + column] = PlanePacking.toValue(lastWord, base);
         }
     }
 }

@@ -1,5 +1,14 @@
 package org.gngtree.core.kernel;
 
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ROL;
+import static jdk.incubator.vector.VectorOperators.ROR;
+import static org.gngtree.core.kernel.PlanePacking.EXPONENT_MASK;
+import static org.gngtree.core.kernel.PlanePacking.EXPONENT_SHIFT;
+import static org.gngtree.core.kernel.PlanePacking.HALF_PLANE_COUNT;
+
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -236,61 +245,114 @@ final class SimdKernels implements KernelSet {
     }
 
     @Override
-    public boolean packPlanes(float[] values, int offset, int planeLength, int base, int[] words, int[] highBits) {
+    public boolean packPlanes(
+            float[] values, int offset, int planeLength, int base, int[] words, int[] exponents, int[] highBits) {
         int vectorEnd = INTS.loopBound(planeLength);
-        IntVector lostBits = IntVector.zero(INTS);
-        for (int column = 0; column < vectorEnd; column += LANE_COUNT) {
-            IntVector lastWords = FloatVector.fromArray(
-                            FLOATS, values, offset + PlanePacking.LAST_PLANE * planeLength + column)
-                    .reinterpretAsInts()
-                    .lanewise(VectorOperators.ROL, 1)
-                    .sub(base);
-            IntVector allBits = lastWords;
-            for (int plane = 0; plane < PlanePacking.LAST_PLANE; plane++) {
-                int index = plane * planeLength + column;
-                IntVector planeWords = FloatVector.fromArray(FLOATS, values, offset + index)
-                        .reinterpretAsInts()
-                        .lanewise(VectorOperators.ROL, 1)
-                        .sub(base);
-                allBits = allBits.or(planeWords);
-                planeWords
-                        .lanewise(VectorOperators.LSHL, PlanePacking.SPARE_BITS)
-                        .or(lastWords.and(PlanePacking.SPARE_MASK))
-                        .intoArray(words, index);
-                lastWords = lastWords.lanewise(VectorOperators.LSHR, PlanePacking.SPARE_BITS);
-            }
-            allBits = allBits.lanewise(VectorOperators.LSHR, PlanePacking.LOW_BITS);
-            allBits.intoArray(highBits, column);
-            lostBits = lostBits.or(allBits);
+        Arrays.fill(highBits, 0, vectorEnd, 0);
+        boolean hasLostBits =
+                ScalarKernels.packPlanesFrom(vectorEnd, values, offset, planeLength, base, words, exponents, highBits);
+        for (int half = 0; half < 2; half++) {
+            int halfOffset = offset + half * HALF_PLANE_COUNT * planeLength;
+            hasLostBits |=
+                    packHalf(values, halfOffset, planeLength, base, words, 3 * half * planeLength, exponents, highBits);
         }
-        boolean hasLostBits = lostBits.reduceLanes(VectorOperators.MAX) != 0;
-        return ScalarKernels.packPlanesFrom(vectorEnd, values, offset, planeLength, base, words, highBits)
-                || hasLostBits;
+        return hasLostBits;
+    }
+
+    /** Packs four planes, whose exponents enter {@code exponents} from the right. */
+    private static boolean packHalf(
+            float[] values,
+            int offset,
+            int planeLength,
+            int base,
+            int[] words,
+            int wordOffset,
+            int[] exponents,
+            int[] highBits) {
+        IntVector lostBits = IntVector.zero(INTS);
+        for (int column = 0; column <= planeLength - LANE_COUNT; column += LANE_COUNT) {
+            IntVector first = FloatVector.fromArray(FLOATS, values, offset + column)
+                    .reinterpretAsInts()
+                    .lanewise(ROL, 1)
+                    .sub(base);
+            IntVector second = FloatVector.fromArray(FLOATS, values, offset + planeLength + column)
+                    .reinterpretAsInts()
+                    .lanewise(ROL, 1)
+                    .sub(base);
+            IntVector third = FloatVector.fromArray(FLOATS, values, offset + 2 * planeLength + column)
+                    .reinterpretAsInts()
+                    .lanewise(ROL, 1)
+                    .sub(base);
+            IntVector fourth = FloatVector.fromArray(FLOATS, values, offset + 3 * planeLength + column)
+                    .reinterpretAsInts()
+                    .lanewise(ROL, 1)
+                    .sub(base);
+            first.lanewise(LSHL, 8).or(fourth.and(0xFF)).intoArray(words, wordOffset + column);
+            second.lanewise(LSHL, 8)
+                    .or(fourth.lanewise(LSHR, 8).and(0xFF))
+                    .intoArray(words, wordOffset + planeLength + column);
+            third.lanewise(LSHL, 8)
+                    .or(fourth.lanewise(LSHR, 16).and(0xFF))
+                    .intoArray(words, wordOffset + 2 * planeLength + column);
+            IntVector.fromArray(INTS, exponents, column)
+                    .lanewise(LSHL, 16)
+                    .or(first.lanewise(LSHR, 12).and(0xF000))
+                    .or(second.lanewise(LSHR, 16).and(0xF00))
+                    .or(third.lanewise(LSHR, 20).and(0xF0))
+                    .or(fourth.lanewise(LSHR, 24).and(0xF))
+                    .intoArray(exponents, column);
+            IntVector columnBits = first.or(second).or(third).or(fourth).lanewise(LSHR, PlanePacking.LOW_BITS);
+            columnBits.or(IntVector.fromArray(INTS, highBits, column)).intoArray(highBits, column);
+            lostBits = lostBits.or(columnBits);
+        }
+        return lostBits.reduceLanes(VectorOperators.MAX) != 0;
     }
 
     @Override
-    public void unpackPlanes(int[] words, int planeLength, int base, float[] values, int offset) {
-        int vectorEnd = INTS.loopBound(planeLength);
-        for (int column = 0; column < vectorEnd; column += LANE_COUNT) {
-            IntVector lastWords = IntVector.zero(INTS);
-            for (int plane = PlanePacking.LAST_PLANE - 1; plane >= 0; plane--) {
-                int index = plane * planeLength + column;
-                IntVector packed = IntVector.fromArray(INTS, words, index);
-                packed.lanewise(VectorOperators.LSHR, PlanePacking.SPARE_BITS)
-                        .add(base)
-                        .lanewise(VectorOperators.ROR, 1)
-                        .reinterpretAsFloats()
-                        .intoArray(values, offset + index);
-                lastWords = lastWords
-                        .lanewise(VectorOperators.LSHL, PlanePacking.SPARE_BITS)
-                        .or(packed.and(PlanePacking.SPARE_MASK));
-            }
-            lastWords
-                    .add(base)
-                    .lanewise(VectorOperators.ROR, 1)
-                    .reinterpretAsFloats()
-                    .intoArray(values, offset + PlanePacking.LAST_PLANE * planeLength + column);
+    public void unpackPlanes(int[] words, int[] exponents, int planeLength, int base, float[] values, int offset) {
+        for (int half = 0; half < 2; half++) {
+            unpackHalf(
+                    words, exponents, half, planeLength, base, values, offset + half * HALF_PLANE_COUNT * planeLength);
         }
-        ScalarKernels.unpackPlanesFrom(vectorEnd, words, planeLength, base, values, offset);
+        ScalarKernels.unpackPlanesFrom(
+                INTS.loopBound(planeLength), words, exponents, planeLength, base, values, offset);
+    }
+
+    private static void unpackHalf(
+            int[] words, int[] exponents, int half, int planeLength, int base, float[] values, int offset) {
+        int wordOffset = 3 * half * planeLength;
+        for (int column = 0; column <= planeLength - LANE_COUNT; column += LANE_COUNT) {
+            IntVector exponentBits =
+                    IntVector.fromArray(INTS, exponents, column).lanewise(LSHR, 16 - 16 * half);
+            IntVector first = IntVector.fromArray(INTS, words, wordOffset + column);
+            IntVector second = IntVector.fromArray(INTS, words, wordOffset + planeLength + column);
+            IntVector third = IntVector.fromArray(INTS, words, wordOffset + 2 * planeLength + column);
+            first.lanewise(LSHR, 8)
+                    .or(exponentBits.lanewise(LSHL, 12).and(EXPONENT_MASK << EXPONENT_SHIFT))
+                    .add(base)
+                    .lanewise(ROR, 1)
+                    .reinterpretAsFloats()
+                    .intoArray(values, offset + column);
+            second.lanewise(LSHR, 8)
+                    .or(exponentBits.lanewise(LSHL, 16).and(EXPONENT_MASK << EXPONENT_SHIFT))
+                    .add(base)
+                    .lanewise(ROR, 1)
+                    .reinterpretAsFloats()
+                    .intoArray(values, offset + planeLength + column);
+            third.lanewise(LSHR, 8)
+                    .or(exponentBits.lanewise(LSHL, 20).and(EXPONENT_MASK << EXPONENT_SHIFT))
+                    .add(base)
+                    .lanewise(ROR, 1)
+                    .reinterpretAsFloats()
+                    .intoArray(values, offset + 2 * planeLength + column);
+            first.and(0xFF)
+                    .or(second.and(0xFF).lanewise(LSHL, 8))
+                    .or(third.and(0xFF).lanewise(LSHL, 16))
+                    .or(exponentBits.lanewise(LSHL, 24).and(EXPONENT_MASK << EXPONENT_SHIFT))
+                    .add(base)
+                    .lanewise(ROR, 1)
+                    .reinterpretAsFloats()
+                    .intoArray(values, offset + 3 * planeLength + column);
+        }
     }
 }

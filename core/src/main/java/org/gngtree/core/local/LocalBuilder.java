@@ -3,12 +3,16 @@ package org.gngtree.core.local;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.core.filter.Region;
+import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.kernel.Kernels;
@@ -54,6 +58,7 @@ public final class LocalBuilder {
         long rowCount = source.getRowCount();
         BuildLimits limits = BuildLimits.compute(rowCount, source.getDimension(), parameters, threadCount, memoryBytes);
         try (StagingDirectory staging = new StagingDirectory(outputDirectory);
+                TaskPool syncPool = new TaskPool(Executors.newFixedThreadPool(threadCount));
                 TaskPool pool = new TaskPool(Executors.newFixedThreadPool(threadCount))) {
             Kernels.warmUp();
             if (rowCount >= EncodingWarmUp.MIN_ROW_COUNT) {
@@ -69,8 +74,10 @@ public final class LocalBuilder {
             builder.store.addInput(input, pool);
             long shardStartNanos = System.nanoTime();
             long upperNanos = shardStartNanos - startNanos - input.getReadNanos() - builder.store.getSpillNanos();
-            List<ShardResult> shards = pool.mapAll(builder.store.getShards(), builder::buildShard);
+            List<ShardResult> shards =
+                    pool.mapAll(builder.store.getShards(), shard -> builder.buildShard(shard, syncPool));
             double shardNanos = (System.nanoTime() - shardStartNanos) * computeConstructionShare(shards);
+            TaskPool.awaitAll(shards.stream().map(ShardResult::sync).toList());
             Manifest manifest = builder.writeManifest(limits.shardRowCount(), shards);
             staging.publish();
             return new LocalBuildResult(
@@ -82,31 +89,32 @@ public final class LocalBuilder {
         }
     }
 
-    private ShardResult buildShard(int shard) throws IOException {
+    private ShardResult buildShard(int shard, TaskPool syncPool) throws IOException {
         long startNanos = System.nanoTime();
         int[] treeNodeIds = plan.getTreeNodeIds(shard);
         List<Subtree> subtrees = new ArrayList<>();
         IntFunction<RowBlock> subtreeRows = store.takeSubtreeRows(shard);
         for (int index = 0; index < treeNodeIds.length; index++) {
+            NodeSpec spec = tree.getSpec(treeNodeIds[index]);
+            RowBlock block = subtreeRows.apply(index);
             subtrees.add(SubtreeBuilder.build(
-                    tree.getParameters(), tree.getSpec(treeNodeIds[index]), subtreeRows.apply(index)));
+                    tree.getParameters(), spec, block, (int) (block.getRowCount() - spec.rowCount())));
         }
         long constructionNanos = System.nanoTime() - startNanos;
-        RowBlock leafRows = new RowBlock(tree.getDimension(), 0);
-        double squaredError = subtrees.stream()
-                .mapToDouble(subtree -> computeSquaredError(subtree, leafRows))
-                .sum();
-        ShardSummary summary = new LocalShard(directory, shard).writeFiles(subtrees);
-        return new ShardResult(summary, squaredError, constructionNanos, System.nanoTime() - startNanos);
-    }
-
-    /** Returns the sum over all rows of the squared distance to the mean of the row's leaf. */
-    static double computeSquaredError(Subtree subtree, RowBlock leafRows) {
-        double error = 0;
-        for (TreeNode leaf : subtree.root().getLeaves()) {
-            error += Region.computeSquaredError(subtree.copyRows(leaf, leafRows), leaf.box());
-        }
-        return error;
+        Iterator<TreeNode> leaves = subtrees.stream()
+                .flatMap(subtree -> subtree.root().getLeaves().stream())
+                .iterator();
+        DoubleAdder squaredError = new DoubleAdder();
+        LocalShard files = new LocalShard(directory, shard);
+        ShardSummary summary = files.writeWithoutSync(
+                subtrees,
+                rows -> squaredError.add(
+                        Region.computeSquaredError(rows, leaves.next().box())));
+        Future<Boolean> sync = syncPool.startTask(() -> {
+            files.syncFiles();
+            return true;
+        });
+        return new ShardResult(summary, sync, squaredError.sum(), constructionNanos, System.nanoTime() - startNanos);
     }
 
     /** Threads construct and write shards concurrently, so the wall time is divided in the ratio of their own times. */
@@ -124,5 +132,6 @@ public final class LocalBuilder {
         return manifest;
     }
 
-    private record ShardResult(ShardSummary summary, double squaredError, long constructionNanos, long totalNanos) {}
+    private record ShardResult(
+            ShardSummary summary, Future<Boolean> sync, double squaredError, long constructionNanos, long totalNanos) {}
 }

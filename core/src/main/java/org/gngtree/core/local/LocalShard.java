@@ -1,24 +1,21 @@
 package org.gngtree.core.local;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.data.RowSink;
+import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardIndex;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
@@ -26,17 +23,35 @@ import org.gngtree.core.tree.Subtree;
 record LocalShard(Path directory, int shardIndex) {
     /** Writes the files, replacing any others, and forces their contents to disk. */
     ShardSummary writeFiles(List<Subtree> subtrees) throws IOException {
-        writeDurably(LocalIndex.getRowFilePath(directory, shardIndex), output -> {
-            RowFileWriter.write(output, LocalIndex.INSTANCE_ID, subtrees);
-            return true;
-        });
-        ShardSummary summary = writeDurably(
-                LocalIndex.getIndexPath(directory, shardIndex),
-                output -> IndexWriter.write(output, LocalIndex.INSTANCE_ID, subtrees));
-        return writeDurably(LocalIndex.getCellFilePath(directory, shardIndex), output -> {
-            CellFileWriter.writeFromSubtrees(output, LocalIndex.INSTANCE_ID, summary, subtrees);
+        ShardSummary summary = writeWithoutSync(subtrees, _ -> {});
+        syncFiles();
+        return summary;
+    }
+
+    void syncFiles() throws IOException {
+        DurableFiles.syncPath(LocalIndex.getRowFilePath(directory, shardIndex));
+        DurableFiles.syncPath(LocalIndex.getIndexPath(directory, shardIndex));
+        DurableFiles.syncPath(LocalIndex.getCellFilePath(directory, shardIndex));
+    }
+
+    /** Writes the files, which are durable only after {@link #syncFiles}. {@code leafSink} receives the rows of each leaf. */
+    ShardSummary writeWithoutSync(List<Subtree> subtrees, RowSink leafSink) throws IOException {
+        try (OutputFile index = OutputFile.createCached(LocalIndex.getIndexPath(directory, shardIndex));
+                OutputFile rows = OutputFile.createUncached(LocalIndex.getRowFilePath(directory, shardIndex));
+                OutputFile cells = OutputFile.createCached(LocalIndex.getCellFilePath(directory, shardIndex))) {
+            ShardShape shape = ShardShape.fromSubtrees(subtrees);
+            RowSink rowSink = RowFileWriter.createSink(rows.getStream(), LocalIndex.INSTANCE_ID, shape);
+            RowSink cellSink = CellFileWriter.createSink(cells.getStream(), LocalIndex.INSTANCE_ID, shape);
+            ShardSummary summary = IndexWriter.write(index.getStream(), LocalIndex.INSTANCE_ID, subtrees, leafRows -> {
+                rowSink.addRows(leafRows);
+                cellSink.addRows(leafRows);
+                leafSink.addRows(leafRows);
+            });
+            for (OutputFile output : List.of(rows, index, cells)) {
+                output.getStream().flush();
+            }
             return summary;
-        });
+        }
     }
 
     ShardIndex readIndex(ShardSummary expected) throws IOException {
@@ -92,17 +107,6 @@ record LocalShard(Path directory, int shardIndex) {
             return reader.apply(file);
         } catch (CorruptDataException exception) {
             throw new CorruptDataException(file + ": " + exception.getMessage());
-        }
-    }
-
-    private static <R> R writeDurably(Path file, TaskPool.Task<OutputStream, R> writer) throws IOException {
-        Files.deleteIfExists(file);
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
-            R result = writer.apply(output);
-            output.flush();
-            channel.force(true);
-            return result;
         }
     }
 }

@@ -13,10 +13,12 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.kernel.Kernels;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shuffle.RowSegments;
 import org.gngtree.core.shuffle.ShardMap;
 import org.gngtree.core.shuffle.SortedRows;
+import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.GroupedRows;
 import org.gngtree.core.tree.UpperTree;
 
@@ -54,7 +56,7 @@ final class ShardRowStore {
     void addInput(InputScanner input, TaskPool pool) throws IOException {
         input.scanBatches(tree.getLevels(), batch -> {
             if (input.isResident()) {
-                residentRows = pool.mapAll(batch, block -> block.groupByNode(tree.getTreeNodeCount()));
+                residentRows = pool.mapAll(batch, this::sortBlock);
             } else if (!batch.isEmpty()) {
                 long startNanos = System.nanoTime();
                 SortedRows rows = new SortedRows(batch, ShardMap.fromPlan(tree, plan));
@@ -62,6 +64,19 @@ final class ShardRowStore {
                 spillNanos += System.nanoTime() - startNanos;
             }
         });
+    }
+
+    /** Reorders {@code block} by tree node while it fits the processor's cache, so that a subtree's rows are later read in runs. */
+    private GroupedRows sortBlock(AssignedRows block) {
+        GroupedRows grouped = block.groupByNode(tree.getTreeNodeCount());
+        RowBlock rows = block.rows();
+        RowBlock copy = buffers.takeBlock(rows.getRowCount());
+        copy.addRows(rows);
+        int[] rowIndexes = grouped.groups().getRowIndexes();
+        rows.clear();
+        Kernels.gatherRows(copy, rowIndexes, 0, rowIndexes.length, rows);
+        Arrays.setAll(rowIndexes, position -> position);
+        return grouped;
     }
 
     private Path spillShard(SortedRows rows, int blockCount, int shard) throws IOException {
@@ -77,7 +92,7 @@ final class ShardRowStore {
     }
 
     /**
-     * Returns a function from the position of a subtree in {@code shard} to its rows, to be called once per position.
+     * Returns a function from the position of a subtree in {@code shard} to a block that ends with its rows, to be called once per position.
      * The rows stay valid until this thread takes another shard. Deletes the shard's temporary file. Thread-safe across shards.
      */
     IntFunction<RowBlock> takeSubtreeRows(int shard) throws IOException {
@@ -87,11 +102,11 @@ final class ShardRowStore {
                 .map(treeNodeId -> Math.toIntExact(tree.getSpec(treeNodeId).rowCount()))
                 .toArray();
         if (!Files.exists(path)) {
-            List<RowBlock> blocks = buffers.takeBlocks(rowCounts);
+            RowBlock block = buffers.takeBlock(Arrays.stream(rowCounts).sum());
             // Rows that are gathered directly before their subtree is built are still in the processor's caches.
             return index -> {
-                residentRows.forEach(rows -> rows.appendRows(treeNodeIds[index], blocks.get(index)));
-                return blocks.get(index);
+                residentRows.forEach(rows -> rows.appendRows(treeNodeIds[index], block));
+                return block;
             };
         }
         List<RowBlock> subtrees = Arrays.stream(rowCounts)

@@ -19,11 +19,16 @@ final class TaskPool implements AutoCloseable {
 
     /** Returns the results in the order of {@code inputs}. After a failure, tasks that have not started are cancelled. */
     <T, R> List<R> mapAll(List<T> inputs, Task<T, R> task) throws IOException {
-        List<Future<R>> futures = new ArrayList<>();
-        for (T input : inputs) {
-            Callable<R> call = () -> task.apply(input);
-            futures.add(executor.submit(call));
-        }
+        return awaitAll(
+                inputs.stream().map(input -> startTask(() -> task.apply(input))).toList());
+    }
+
+    <R> Future<R> startTask(Callable<R> task) {
+        return executor.submit(task);
+    }
+
+    /** Like {@link #mapAll}, for the results of {@link #startTask}. */
+    static <R> List<R> awaitAll(List<Future<R>> futures) throws IOException {
         try {
             List<R> results = new ArrayList<>();
             for (Future<R> future : futures) {

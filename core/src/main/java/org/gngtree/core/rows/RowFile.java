@@ -2,6 +2,7 @@ package org.gngtree.core.rows;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -15,8 +16,8 @@ import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
-import org.gngtree.core.shard.SubtreeSummary;
 
 /**
  * The rows of one shard in the order of its index, without ids; see {@link RowFileWriter}. Rows are verified as they are
@@ -58,13 +59,13 @@ public final class RowFile implements RowReader, Closeable {
 
     private static RowFile locateSections(ByteSource source, SectionReader reader, ShardSummary expected)
             throws IOException {
-        List<SubtreeSummary> subtrees = expected.decodeSubtrees();
-        BlockLayout[] sections = new BlockLayout[subtrees.size()];
+        ShardShape shape = ShardShape.fromSummaries(expected.decodeSubtrees());
+        BlockLayout[] sections = new BlockLayout[shape.sections().size()];
         int[] firstRows = new int[sections.length + 1];
         for (int index = 0; index < sections.length; index++) {
-            SubtreeSummary subtree = subtrees.get(index);
-            reader.extendSalt(RowFileWriter.getContentKey(subtree.hash()));
-            sections[index] = reader.skipRecords(RowFileWriter.getRecordSize(subtree), subtree.rowCount());
+            ShardShape.Section subtree = shape.sections().get(index);
+            reader.extendSalt(subtree.contentKey());
+            sections[index] = reader.skipRecords(shape.dimension() * Float.BYTES, subtree.rowCount());
             firstRows[index + 1] = firstRows[index] + subtree.rowCount();
         }
         return new RowFile(source, sections, firstRows);
@@ -87,7 +88,22 @@ public final class RowFile implements RowReader, Closeable {
 
     /** Passes the rows at the ascending {@code rowIndexes} to {@code visitor}. Rows that are close share one read. */
     public void visitRows(int[] rowIndexes, RowVisitor visitor) throws IOException {
+        List<SectionRecords> parts = splitBySection(rowIndexes);
+        for (SectionRecords part : parts) {
+            RecordReader.prefetchRows(source, part.section, part.records);
+        }
         RecordReader reader = new RecordReader();
+        for (SectionRecords part : parts) {
+            reader.visitRows(
+                    source,
+                    part.section,
+                    part.records,
+                    (values, index) -> visitor.visitRow(part.firstIndex + index, values));
+        }
+    }
+
+    private List<SectionRecords> splitBySection(int[] rowIndexes) {
+        List<SectionRecords> parts = new ArrayList<>();
         for (int end = 0; end < rowIndexes.length; ) {
             int start = end;
             int section = findSection(rowIndexes[start]);
@@ -96,9 +112,9 @@ public final class RowFile implements RowReader, Closeable {
             }
             int[] records = new int[end - start];
             Arrays.setAll(records, index -> rowIndexes[start + index] - firstRows[section]);
-            reader.visitRows(
-                    source, sections[section], records, (values, index) -> visitor.visitRow(start + index, values));
+            parts.add(new SectionRecords(sections[section], start, records));
         }
+        return parts;
     }
 
     /** Reads all rows, and throws {@link CorruptDataException} if one fails its checksum. */
@@ -126,4 +142,7 @@ public final class RowFile implements RowReader, Closeable {
         /** Receives the row at {@code rowIndexes[index]}. The next call overwrites {@code values}. */
         void visitRow(int index, float[] values);
     }
+
+    /** The requested rows of one section, of which the first has {@code firstIndex} in the request. */
+    private record SectionRecords(BlockLayout section, int firstIndex, int[] records) {}
 }

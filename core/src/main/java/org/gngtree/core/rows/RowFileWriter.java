@@ -2,14 +2,15 @@ package org.gngtree.core.rows;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
-import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowSink;
+import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.FloatCodec;
 import org.gngtree.core.io.SectionWriter;
-import org.gngtree.core.shard.SubtreeSummary;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.tree.Subtree;
 
 /**
@@ -22,55 +23,84 @@ public final class RowFileWriter {
     private static final int VERSION_INITIAL = 1;
 
     private final SectionWriter writer;
+    private final Iterator<ShardShape.Section> sections;
+    private final int blockRowCount;
 
-    /** Writes the header. The caller then writes the shard's subtrees in order, and the trailer. */
-    public RowFileWriter(OutputStream output, String instanceId) throws IOException {
+    /** The added rows that do not fill a block yet. */
+    private final RowBlock pendingRows;
+
+    /** The rows of the current subtree that are not written yet. */
+    private int remainingRowCount;
+
+    /** Writes the header. The caller then adds the shard's rows in order, and writes the trailer. */
+    RowFileWriter(OutputStream output, String instanceId, ShardShape shape) throws IOException {
         writer = new SectionWriter(output, createHeader(instanceId));
+        sections = shape.sections().iterator();
+        blockRowCount = new BlockLayout(0, shape.dimension() * Float.BYTES, 0, 0).getBlockRecordCount();
+        pendingRows = new RowBlock(shape.dimension(), blockRowCount);
+    }
+
+    /** Starts a file, which is complete once the returned sink has received all rows of {@code shape} in index order. */
+    public static RowSink createSink(OutputStream output, String instanceId, ShardShape shape) throws IOException {
+        RowFileWriter file = new RowFileWriter(output, instanceId, shape);
+        return rows -> {
+            file.addRows(rows);
+            if (file.remainingRowCount == 0 && !file.sections.hasNext()) {
+                file.writeTrailer();
+            }
+        };
     }
 
     /** Writes the row file of a whole shard. */
     public static void write(OutputStream output, String instanceId, List<Subtree> subtrees) throws IOException {
-        RowFileWriter file = new RowFileWriter(output, instanceId);
-        for (Subtree subtree : subtrees) {
-            file.writeSubtree(subtree);
+        Subtree.streamLeaves(subtrees, createSink(output, instanceId, ShardShape.fromSubtrees(subtrees)));
+    }
+
+    /** Adds any number of the next rows. Rows beyond the last subtree are ignored. */
+    void addRows(RowBlock rows) throws IOException {
+        for (int row = 0; row < rows.getRowCount() && (remainingRowCount > 0 || sections.hasNext()); ) {
+            if (remainingRowCount == 0) {
+                ShardShape.Section section = sections.next();
+                writer.extendSalt(section.contentKey());
+                remainingRowCount = section.rowCount();
+            }
+            int writtenCount = pendingRows.getRowCount() == 0 ? writeBlocks(rows, row) : 0;
+            row += writtenCount;
+            if (writtenCount == 0) {
+                addPendingRow(rows, row++);
+            }
         }
-        file.writeTrailer();
     }
 
-    public void writeSubtree(Subtree subtree) throws IOException {
-        int[] rowOrder = subtree.rowOrder();
-        startSubtree(subtree.root().hash());
-        writeRows(subtree.rows(), subtree.root().rowCount(), record -> rowOrder[record]);
-    }
-
-    public void writeTrailer() throws IOException {
+    void writeTrailer() throws IOException {
         writer.writeFrame(new byte[0]);
     }
 
-    void startSubtree(byte[] subtreeHash) {
-        writer.extendSalt(getContentKey(subtreeHash));
+    private void addPendingRow(RowBlock rows, int row) throws IOException {
+        pendingRows.addRow(rows, row);
+        if (writeBlocks(pendingRows, 0) > 0) {
+            pendingRows.clear();
+        }
     }
 
-    /** Continues the subtree's section. {@code rowCount} must fill whole blocks, unless these are its last rows. */
-    void writeRows(RowBlock rows, int rowCount, IntUnaryOperator rowOrder) throws IOException {
+    /** Writes the rows from {@code firstRow} on that fill blocks or end the subtree, and returns their number. */
+    private int writeBlocks(RowBlock rows, int firstRow) throws IOException {
+        int availableCount = rows.getRowCount() - firstRow;
+        int rowCount = availableCount >= remainingRowCount
+                ? remainingRowCount
+                : availableCount - availableCount % blockRowCount;
         float[] values = rows.getValues();
         int dimension = rows.getDimension();
-        writer.writeRecords(
+        writer.writeBlocks(
                 dimension * Float.BYTES,
                 rowCount,
-                (record, bytes, offset) -> FloatCodec.encodeFloats(
-                        values, rowOrder.applyAsInt(record) * dimension, bytes, offset, dimension));
+                (record, count, bytes, offset) -> FloatCodec.encodeFloats(
+                        values, (firstRow + record) * dimension, bytes, offset, count * dimension));
+        remainingRowCount -= rowCount;
+        return rowCount;
     }
 
     static FileHeader createHeader(String instanceId) {
         return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
-    }
-
-    static long getContentKey(byte[] subtreeHash) {
-        return Buffers.wrap(subtreeHash).getLong();
-    }
-
-    static int getRecordSize(SubtreeSummary subtree) {
-        return subtree.region().box().lower().length * Float.BYTES;
     }
 }

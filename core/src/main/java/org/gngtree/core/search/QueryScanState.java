@@ -18,6 +18,7 @@ final class QueryScanState {
     private final VisitPlanner planner;
     private final @Nullable CodeProbe[] probes;
     private final SearchCounts counts = new SearchCounts();
+    private final PruningBudget nodeTests = new PruningBudget();
     private final CellStore cells;
     private final @Nullable BoxFilter boxFilter;
     private boolean isCancelled;
@@ -41,6 +42,10 @@ final class QueryScanState {
 
     CandidateSet getCandidates() {
         return candidates;
+    }
+
+    PruningBudget getNodeTests() {
+        return nodeTests;
     }
 
     SearchCounts getCounts() {
@@ -111,12 +116,14 @@ final class QueryScanState {
     private RowRequest createRequest(List<CandidateSet.Candidate> shardCandidates) {
         int[] rowIndexes = new int[shardCandidates.size()];
         long[] ids = new long[rowIndexes.length];
+        double[] lowerBounds = new double[rowIndexes.length];
         for (int index = 0; index < ids.length; index++) {
             rowIndexes[index] = shardCandidates.get(index).row();
             ids[index] = shardCandidates.get(index).id();
+            lowerBounds[index] = shardCandidates.get(index).lowerBound();
         }
         return new RowRequest(
-                task.query(), task.shards().get(shardCandidates.getFirst().shard()), rowIndexes, ids);
+                task.query(), task.shards().get(shardCandidates.getFirst().shard()), rowIndexes, ids, lowerBounds);
     }
 
     void acceptMeasurements(long[] ids, double[] distances) {

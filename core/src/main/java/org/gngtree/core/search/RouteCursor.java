@@ -41,7 +41,7 @@ final class RouteCursor {
                 continue;
             }
             if (node.children().isEmpty()) {
-                return new Match(node, lowerBound);
+                return new Match(node, lowerBound, halfspace);
             }
             if (shape.measureRegion(node.region()).lowerBound() <= limit) {
                 enqueueChildren(node, halfspace, lowerBound, limit);
@@ -73,8 +73,8 @@ final class RouteCursor {
         return shard >= 0 && shard <= node.lastShard();
     }
 
-    /** A subtree, and a lower bound of the distance of its rows. */
-    record Match(RouteNode node, double lowerBound) {}
+    /** A subtree, a lower bound of the distance of its rows, and a half-space that contains them. */
+    record Match(RouteNode node, double lowerBound, Halfspace halfspace) {}
 
     /** @param siblings null if the node keeps its parent's half-space */
     private record Entry(

@@ -7,5 +7,6 @@ import org.gngtree.core.shard.ShardIndex;
  *
  * @param rowIndexes ascending
  * @param ids the id of each row
+ * @param lowerBounds at most the squared distance of each row
  */
-public record RowRequest(Query query, ShardIndex shard, int[] rowIndexes, long[] ids) {}
+public record RowRequest(Query query, ShardIndex shard, int[] rowIndexes, long[] ids, double[] lowerBounds) {}

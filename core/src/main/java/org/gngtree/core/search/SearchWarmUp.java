@@ -13,17 +13,19 @@ import java.util.stream.IntStream;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.cells.CellFile;
 import org.gngtree.core.cells.CellFileWriter;
-import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.codes.SegmentScanner;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.filter.BoxBounds;
+import org.gngtree.core.filter.QueryCells;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.shard.IndexSegment;
 import org.gngtree.core.shard.IndexSubtree;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Hyperbox;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 
@@ -80,7 +82,9 @@ final class SearchWarmUp {
                 }
                 SharedScan.run(tasks, new Store(subtrees, cellFiles.get(index / 3 % cellFiles.size())));
             }
-            exerciseRareKernels(shards.getFirst().getSubtrees().getFirst());
+            if (Kernels.isSimd()) {
+                exerciseRareKernels(shards.getFirst().getSubtrees().getFirst());
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException("an in-memory shard cannot fail", exception);
         }
@@ -88,13 +92,15 @@ final class SearchWarmUp {
 
     /** These calls take seconds until they are compiled, and milliseconds afterwards. */
     private void exerciseRareKernels(IndexSubtree subtree) {
-        CodeSegment codes =
-                Objects.requireNonNull(subtree.getSegment(subtree.getSpan()).getCodes());
+        IndexSegment segment = subtree.getSegment(subtree.getSpan());
+        new SegmentScanner().exerciseKernels(Objects.requireNonNull(segment.getCodes()), KERNEL_CALL_COUNT);
         float[] vector = drawVector(0, false);
+        QueryCells point = new QueryCells(DIMENSION);
+        point.encodeQuery(new Hyperbox(vector, vector), subtree.getRoot().box(), subtree.getGrid());
         double sum = 0;
-        for (int call = 0; call < KERNEL_CALL_COUNT && Kernels.isSimd(); call++) {
-            sum += SegmentScanner.exerciseKernels(codes)
-                    + BoxBounds.computeLowerBound(subtree.getRoot().box(), vector, sum);
+        for (int call = 0; call < KERNEL_CALL_COUNT; call++) {
+            sum += BoxBounds.computeLowerBound(subtree.getRoot().box(), vector, sum)
+                    + Long.bitCount(segment.getLeafBoxes().selectIntersecting(point, 0, call));
         }
     }
 

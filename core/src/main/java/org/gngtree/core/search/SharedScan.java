@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.gngtree.core.codes.SegmentScanner;
 import org.gngtree.core.shard.IndexSubtree;
 
 /**
@@ -32,6 +33,7 @@ public final class SharedScan {
     private final List<RowRequest> requests = new ArrayList<>();
     private final List<QueryScanState> requesters = new ArrayList<>();
     private final Queue<SubtreePass> pendingPasses = new ArrayDeque<>();
+    private final SegmentScanner codeScanner = new SegmentScanner();
     private boolean isRoundScanned;
 
     public SharedScan(List<ScopedQuery> tasks, CellStore cells) {
@@ -120,7 +122,8 @@ public final class SharedScan {
         Map<IndexSubtree, SubtreePass> passes = new LinkedHashMap<>();
         for (QueryScanState search : searches) {
             for (SubtreeVisit visit : search.planPass()) {
-                passes.computeIfAbsent(visit.subtree(), SubtreePass::new).addVisit(search, visit);
+                passes.computeIfAbsent(visit.subtree(), subtree -> new SubtreePass(subtree, codeScanner))
+                        .addVisit(search, visit);
             }
         }
         return List.copyOf(passes.values());

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import org.gngtree.core.filter.Halfspace;
 import org.gngtree.core.shard.IndexSubtree;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ interface VisitQueue {
             return SubtreeVisit.create(
                     shard,
                     task.shards().get(shard).getSubtrees().get(match.node().subtreeIndex()),
-                    match.lowerBound());
+                    match.lowerBound(),
+                    match.halfspace());
         };
     }
 
@@ -39,12 +41,14 @@ interface VisitQueue {
     private static VisitQueue rankByCentre(ScopedQuery task) {
         record Entry(SubtreeVisit visit, double centreDistance) {}
         QueryShape shape = QueryShape.of(task.query());
+        Halfspace unbounded = Halfspace.createUnbounded(task.query().getDimension());
         List<Entry> entries = new ArrayList<>();
         for (int shard = 0; shard < task.shards().size(); shard++) {
             for (IndexSubtree subtree : task.shards().get(shard).getSubtrees()) {
                 QueryShape.RegionDistance distance = shape.measureRegion(subtree.getRegion());
                 entries.add(new Entry(
-                        SubtreeVisit.create(shard, subtree, distance.lowerBound()), distance.centreDistance()));
+                        SubtreeVisit.create(shard, subtree, distance.lowerBound(), unbounded),
+                        distance.centreDistance()));
             }
         }
         entries.sort(

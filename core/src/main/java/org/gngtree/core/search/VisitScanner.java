@@ -1,11 +1,12 @@
 package org.gngtree.core.search;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.gngtree.core.cells.BoxFilter;
 import org.gngtree.core.codes.CandidateSink;
 import org.gngtree.core.codes.CodeProbe;
 import org.gngtree.core.filter.BoxBounds;
-import org.gngtree.core.filter.Halfspace;
-import org.gngtree.core.filter.SplitPlanes;
 import org.gngtree.core.shard.ExactRows;
 import org.gngtree.core.shard.IndexNode;
 import org.gngtree.core.shard.IndexSegment;
@@ -20,8 +21,10 @@ final class VisitScanner {
     private final CandidateSet candidates;
     private final SubtreeVisit visit;
     private final IndexSubtree subtree;
-    private final double lowerBound;
+    private final RowRanges ranges;
     private boolean isDeferred;
+    private int spanFirstRow;
+    private int spanEndRow;
 
     VisitScanner(QueryScanState search, SubtreeVisit visit) {
         this.search = search;
@@ -29,8 +32,7 @@ final class VisitScanner {
         shape = search.getShape();
         candidates = search.getCandidates();
         subtree = visit.subtree();
-        lowerBound = Math.max(
-                visit.lowerBound(), shape.measureRegion(subtree.getRegion()).lowerBound());
+        ranges = new RowRanges(visit, shape, candidates.getLimit());
     }
 
     /**
@@ -38,31 +40,59 @@ final class VisitScanner {
      * defers the rows from {@code span} on to a later round.
      */
     boolean enterSpan(SegmentSpan span) {
-        if (isDeferred || !visit.overlapsRows(span.firstRow(), span.endRow()) || search.updateCancellation()) {
+        if (isDeferred || !overlapsRows(span.firstRow(), span.endRow()) || search.updateCancellation()) {
             return false;
         }
         if (candidates.isFull()) {
             search.deferVisit(visit.withRows(Math.max(visit.firstRow(), span.firstRow()), visit.endRow()));
             isDeferred = true;
         }
-        return !isDeferred;
+        return !isDeferred && trimSpan(span);
     }
 
-    SplitPlanes.ChildBounds measureChildren(SplitPlanes planes) {
-        return planes.new ChildBounds(shape.getCentre(), Halfspace.createUnbounded(shape.getCentre().length));
+    /** Sets the rows of the current span to those from its first to its last accepted node, and returns whether there is one. */
+    private boolean trimSpan(SegmentSpan span) {
+        spanFirstRow = span.firstRow();
+        spanEndRow = span.endRow();
+        // Where the axes are correlated, hyperboxes seldom exclude a node from a ball that the planes have not.
+        // A box tests the leaves of a segment instead.
+        if (shape instanceof QueryShape.Ball ? !search.getNodeTests().shouldTest() : span.isSegment()) {
+            return true;
+        }
+        IndexNode first = findAcceptedNode(span.nodes());
+        if (first != null && span.nodes().size() > 1) {
+            spanFirstRow = first.firstRow();
+            spanEndRow = Objects.requireNonNull(findAcceptedNode(span.nodes().reversed()))
+                    .getEndRow();
+        }
+        return first != null;
     }
 
-    /** Tests {@code node} by the plane to its nearest sibling, its hyperbox and its id range. */
-    boolean acceptsNode(IndexNode node, SplitPlanes.@Nullable ChildBounds siblings) {
-        double limit = candidates.getLimit();
-        return visit.overlapsRows(node.firstRow(), node.getEndRow())
-                && lowerBound <= limit
-                && (siblings == null || siblings.computeLowerBound(node.childIndex()) <= shape.getSquaredExtent(limit))
-                && candidates.canAccept(node.minId(), node.maxId(), shape.measureBox(node.box(), limit));
+    /** Tests {@code node} by the splitting hyperplanes, its hyperbox and its id range. */
+    private boolean acceptsNode(IndexNode node) {
+        if (!overlapsRows(node.firstRow(), node.getEndRow())) {
+            return false;
+        }
+        boolean isAccepted =
+                candidates.canAccept(node.minId(), node.maxId(), shape.measureBox(node.box(), candidates.getLimit()));
+        if (!isAccepted) {
+            search.getNodeTests().countExclusion();
+        }
+        return isAccepted;
     }
 
-    SubtreeVisit getVisit() {
-        return visit;
+    private boolean overlapsRows(int firstRow, int endRow) {
+        return visit.overlapsRows(firstRow, endRow) && ranges.overlapsRows(firstRow, endRow, candidates.getLimit());
+    }
+
+    /** Returns the first of {@code nodes} that can hold a hit, or null. */
+    private @Nullable IndexNode findAcceptedNode(List<IndexNode> nodes) {
+        for (IndexNode node : nodes) {
+            if (acceptsNode(node)) {
+                return node;
+            }
+        }
+        return null;
     }
 
     CodeProbe getProbe() {
@@ -71,7 +101,7 @@ final class VisitScanner {
 
     void scanExactLeaves(IndexSegment segment) {
         for (IndexSegment.ExactLeaf leaf : segment.getExactLeaves()) {
-            if (acceptsNode(leaf.node(), null) && !search.updateCancellation()) {
+            if (acceptsNode(leaf.node()) && !search.updateCancellation()) {
                 scanExactRows(leaf.node(), leaf.rows());
             }
         }
@@ -92,16 +122,14 @@ final class VisitScanner {
     }
 
     /** Scans the coded leaves of a segment for a box without their codes. Returns false, and has no effect, if the codes are needed. */
-    boolean scanCells(SegmentSpan span, IndexSegment segment) {
+    boolean scanCells(SegmentSpan span) {
         BoxFilter filter = search.getBoxFilter();
         if (filter == null) {
             return false;
         }
-        filter.startSegment(subtree.getRoot().box(), span);
-        int rowCount = 0;
-        boolean needsLeaves = filter.testsLeaves() || !segment.getExactLeaves().isEmpty();
-        for (IndexNode node : needsLeaves ? segment.getCodedLeaves() : span.nodes()) {
-            rowCount += candidates.canAccept(node.minId(), node.maxId(), 0) ? filter.addNode(node) : 0;
+        int rowCount = filter.startSegment(subtree, span, (minId, maxId) -> candidates.canAccept(minId, maxId, 0));
+        if (rowCount == 0) {
+            return true;
         }
         if (filter.needsCells() && !search.filterByCells(visit.shard(), filter)) {
             return false;
@@ -119,19 +147,25 @@ final class VisitScanner {
         return true;
     }
 
-    /** Returns the receiver of a scan of the codes of the rows from {@code firstRow} to {@code endRow}, exclusive. */
-    CandidateSink createSink(IndexSegment segment, int firstRow, int endRow) {
-        int start = Math.max(firstRow, visit.firstRow());
-        int end = Math.min(endRow, visit.endRow());
+    /** Returns the receiver of a scan of the codes of the {@code segment} that was entered last, or null if none of them can be a hit. */
+    @Nullable
+    CandidateSink createSink(IndexSegment segment) {
+        int start = Math.max(spanFirstRow, visit.firstRow());
+        int end = Math.min(spanEndRow, visit.endRow());
+        BitSet blocks = ranges.selectBlocks(segment, start, end, candidates.getLimit());
+        if (blocks.isEmpty()) {
+            return null;
+        }
         IndexNode scanned = visit.scannedNode();
         int scannedCount = scanned == null
                 ? 0
                 : segment.countCodes(Math.max(start, scanned.firstRow()), Math.min(end, scanned.getEndRow()));
-        return new SegmentSink(segment, segment.countCodes(start, end) - scannedCount);
+        return new SegmentSink(segment, blocks, segment.countCodes(start, end) - scannedCount);
     }
 
     private final class SegmentSink implements CandidateSink {
         private final IndexSegment segment;
+        private final BitSet blocks;
 
         /** Keeps a row that is scanned for another task, or for a second time, out of the counts. */
         private int uncountedRowCount;
@@ -140,9 +174,15 @@ final class VisitScanner {
         private boolean isLeafInside;
         private boolean isLeafOutside;
 
-        SegmentSink(IndexSegment segment, int rowCount) {
+        SegmentSink(IndexSegment segment, BitSet blocks, int rowCount) {
+            this.blocks = blocks;
             this.segment = segment;
             uncountedRowCount = rowCount;
+        }
+
+        @Override
+        public BitSet getBlocks() {
+            return blocks;
         }
 
         @Override
@@ -172,7 +212,10 @@ final class VisitScanner {
         public void offerRow(int codeIndex, double rowLowerBound, double rowUpperBound) {
             int row = segment.findRow(codeIndex);
             long id = subtree.getId(row);
-            if (!visit.overlapsRows(row, row + 1) || !candidates.canAccept(id, id, rowLowerBound)) {
+            if (row < spanFirstRow
+                    || row >= spanEndRow
+                    || !visit.overlapsRows(row, row + 1)
+                    || !candidates.canAccept(id, id, rowLowerBound)) {
                 return;
             }
             if (shape instanceof QueryShape.Box) {

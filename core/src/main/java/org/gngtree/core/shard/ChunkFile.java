@@ -4,19 +4,18 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
+import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.FloatCodec;
 import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.io.SectionWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of input rows without ids. Rows are checksummed in blocks of about 1 KiB, so reading a sparse sample
@@ -26,10 +25,12 @@ public final class ChunkFile implements Closeable {
     private static final String FORMAT_NAME = "chunk";
     private static final int VERSION_INITIAL = 1;
 
+    /** Covers the longest header and the first frame, whose five fields would otherwise take one direct read each. */
+    private static final int PREFIX_SIZE = 1024;
+
     private final ByteSource source;
     private final int dimension;
     private final BlockLayout layout;
-    private final AtomicReference<@Nullable RecordReader> spareReader = new AtomicReference<>();
 
     private ChunkFile(ByteSource source, int dimension, BlockLayout layout) {
         this.source = source;
@@ -49,20 +50,26 @@ public final class ChunkFile implements Closeable {
                 .putInt(dimension)
                 .putInt(rowCount)
                 .array());
-        writer.writeRecords(
+        writer.writeBlocks(
                 dimension * Float.BYTES,
                 rowCount,
-                (row, bytes, offset) -> FloatCodec.encodeFloats(values, row * dimension, bytes, offset, dimension));
+                (row, count, bytes, offset) ->
+                        FloatCodec.encodeFloats(values, row * dimension, bytes, offset, count * dimension));
     }
 
     /** Checks the header and the file size. Rows are verified as they are read. */
     public static ChunkFile open(ByteSource source, String instanceId) throws IOException {
-        SectionReader reader = new SectionReader(source, createHeader(instanceId));
-        ByteBuffer shape = Buffers.wrap(reader.readFrame());
-        int dimension = shape.getInt();
-        BlockLayout layout = reader.skipRecords(dimension * Float.BYTES, shape.getInt());
-        reader.checkEndOfFile();
-        return new ChunkFile(source, dimension, layout);
+        long size = source.getSize();
+        byte[] prefix = new byte[(int) Math.min(size, PREFIX_SIZE)];
+        source.readFully(0, ByteBuffer.wrap(prefix));
+        ByteBuffer shape =
+                Buffers.wrap(new SectionReader(new ArrayByteSource(prefix), createHeader(instanceId)).readFrame());
+        ChunkFile file = openDamaged(source, instanceId, shape.getInt(), shape.getInt());
+        if (file.layout.getEndPosition() != size) {
+            throw new CorruptDataException(
+                    "file has %d bytes, expected %d".formatted(size, file.layout.getEndPosition()));
+        }
+        return file;
     }
 
     /** Opens a file of a known shape without any check, so that its intact blocks can be read. */
@@ -90,28 +97,18 @@ public final class ChunkFile implements Closeable {
 
     /** Reads consecutive rows to the start of {@code destination}. */
     public void readRows(int firstRow, int rowCount, float[] destination) throws IOException {
-        Objects.checkFromIndexSize(firstRow, rowCount, getRowCount());
-        // Taking the spare reader saves allocating and zeroing its buffer.
-        RecordReader reader = Objects.requireNonNullElseGet(spareReader.getAndSet(null), RecordReader::new);
-        int blockRowCount = layout.getBlockRecordCount();
-        int endRow = firstRow + rowCount;
-        for (int row = firstRow; row < endRow; ) {
-            int loadEnd = row + Math.min(endRow - row, RecordReader.getMaxLoadCount(layout));
-            reader.loadRecords(source, layout, row, loadEnd);
-            while (row < loadEnd) {
-                int count = Math.min(loadEnd - row, blockRowCount - row % blockRowCount);
-                int offset = reader.locateRecord(row);
-                FloatCodec.decodeFloats(
-                        reader.getBytes(), offset, destination, (row - firstRow) * dimension, count * dimension);
-                row += count;
-            }
-        }
-        spareReader.set(reader);
+        RecordReader.readRows(source, layout, firstRow, firstRow + rowCount, destination);
+    }
+
+    /** Reads consecutive rows in batches; see {@link RecordReader#streamRows}. */
+    public void streamRows(int firstRow, int rowCount, float[] buffer, RecordReader.BatchVisitor visitor)
+            throws IOException {
+        RecordReader.streamRows(source, layout, firstRow, firstRow + rowCount, buffer, visitor);
     }
 
     /** Reads scattered rows; see {@link RecordReader#visitRows}. */
     public void visitRows(int[] rows, ObjIntConsumer<float[]> visitor) throws IOException {
-        // The spare reader is not used, because its buffer would stay with each of many open files.
+        RecordReader.prefetchRows(source, layout, rows);
         new RecordReader().visitRows(source, layout, rows, visitor);
     }
 

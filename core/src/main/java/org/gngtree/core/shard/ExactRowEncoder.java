@@ -21,11 +21,11 @@ final class ExactRowEncoder {
 
     private ExactRowEncoder() {}
 
-    /** Returns the result of {@link ExactRows#toBytes} for the rows of a leaf, or null if too many are outliers. */
-    static byte @Nullable [] encodeRows(RowBlock rows) {
+    /** Returns the result of {@link ExactRows#toBytes} for the leaf with {@code rowIndexes}, or null if too many are outliers. */
+    static byte @Nullable [] encodeRows(RowBlock rows, int[] rowIndexes) {
         for (int stepLimit : STEP_LIMITS) {
-            int referenceRow = findReferenceRow(rows, stepLimit);
-            ExactRows encoded = referenceRow < 0 ? null : encodeAroundRow(rows, referenceRow, stepLimit);
+            int referenceRow = findReferenceRow(rows, rowIndexes, stepLimit);
+            ExactRows encoded = referenceRow < 0 ? null : encodeAroundRow(rows, rowIndexes, referenceRow, stepLimit);
             if (encoded != null) {
                 return encoded.toBytes();
             }
@@ -34,35 +34,37 @@ final class ExactRowEncoder {
     }
 
     /** Returns a row that is near at least half of the other rows of a sample, or -1. */
-    private static int findReferenceRow(RowBlock rows, int stepLimit) {
-        int sampleRowCount = Math.min(rows.getRowCount(), SAMPLE_ROW_COUNT);
-        int stride = rows.getRowCount() / sampleRowCount;
+    private static int findReferenceRow(RowBlock rows, int[] rowIndexes, int stepLimit) {
+        int sampleRowCount = Math.min(rowIndexes.length, SAMPLE_ROW_COUNT);
+        int stride = rowIndexes.length / sampleRowCount;
         for (int index = 0; index < sampleRowCount / 2; index++) {
             int nearCount = 0;
             for (int other = index + 1; other < sampleRowCount; other++) {
-                nearCount += areRowsNear(rows, index * stride, other * stride, stepLimit) ? 1 : 0;
+                nearCount +=
+                        areRowsNear(rows, rowIndexes[index * stride], rowIndexes[other * stride], stepLimit) ? 1 : 0;
             }
             if (nearCount >= sampleRowCount / 2) {
-                return index * stride;
+                return rowIndexes[index * stride];
             }
         }
         return -1;
     }
 
-    private static @Nullable ExactRows encodeAroundRow(RowBlock rows, int referenceRow, int stepLimit) {
+    private static @Nullable ExactRows encodeAroundRow(
+            RowBlock rows, int[] rowIndexes, int referenceRow, int stepLimit) {
         int dimension = rows.getDimension();
-        RowBlock inliers = new RowBlock(dimension, rows.getRowCount());
+        RowBlock inliers = new RowBlock(dimension, rowIndexes.length);
         RowBlock outliers = new RowBlock(dimension, 0);
         IntStream.Builder outlierOffsets = IntStream.builder();
-        for (int offset = 0; offset < rows.getRowCount(); offset++) {
-            if (areRowsNear(rows, referenceRow, offset, stepLimit)) {
-                inliers.addRow(rows, offset);
+        for (int offset = 0; offset < rowIndexes.length; offset++) {
+            if (areRowsNear(rows, referenceRow, rowIndexes[offset], stepLimit)) {
+                inliers.addRow(rows, rowIndexes[offset]);
             } else {
-                outliers.addRow(rows, offset);
+                outliers.addRow(rows, rowIndexes[offset]);
                 outlierOffsets.add(offset);
             }
         }
-        return outliers.getRowCount() * MIN_ROWS_PER_OUTLIER > rows.getRowCount()
+        return outliers.getRowCount() * MIN_ROWS_PER_OUTLIER > rowIndexes.length
                 ? null
                 : new ExactRows(
                         OffsetRows.encodeRows(inliers, Hyperbox.ofRows(inliers, 0, inliers.getRowCount())),

@@ -9,6 +9,8 @@ import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.filter.BoxColumns;
+import org.gngtree.core.filter.BoxGrid;
 import org.gngtree.core.io.SectionReader;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class IndexSegment {
 
     private final List<ExactLeaf> exactLeaves = new ArrayList<>();
     private final List<IndexNode> codedLeaves = new ArrayList<>();
+    private final BoxColumns leafBoxes;
     private final @Nullable CodeSegment codes;
 
     /** The row index after each coded leaf. */
@@ -30,11 +33,15 @@ public final class IndexSegment {
     /** The code index after each coded leaf. */
     private final int[] endCodeIndexes;
 
+    private final int firstRow;
+    private final int endRow;
     private final long codePosition;
     private final long exactLeafBytes;
 
     /** Reads the two frames of {@code span}. */
-    IndexSegment(SectionReader reader, CodeBasis basis, SegmentSpan span) throws IOException {
+    IndexSegment(SectionReader reader, CodeBasis basis, SegmentSpan span, BoxGrid grid) throws IOException {
+        firstRow = span.firstRow();
+        endRow = span.endRow();
         ByteBuffer leafBytes = Buffers.wrap(reader.readFrame());
         for (IndexNode leaf : span.listLeaves()) {
             if (leafBytes.get() == EXACT_LEAF) {
@@ -44,6 +51,8 @@ public final class IndexSegment {
                 codedLeaves.add(leaf);
             }
         }
+        leafBoxes =
+                new BoxColumns(grid, codedLeaves.stream().map(IndexNode::box).toList());
         codePosition = reader.getPayloadPosition();
         byte[] codeBytes = reader.readFrame();
         codes = codedLeaves.isEmpty() ? null : CodeSegment.fromBytes(basis, codeBytes);
@@ -65,17 +74,38 @@ public final class IndexSegment {
         return codedLeaves;
     }
 
+    /** Returns the hyperboxes of {@link #getCodedLeaves}. This and the next three methods read no tree node. */
+    public BoxColumns getLeafBoxes() {
+        return leafBoxes;
+    }
+
+    public int getCodedLeafCount() {
+        return endRows.length;
+    }
+
+    public int getLeafEndRow(int leaf) {
+        return endRows[leaf];
+    }
+
+    public int getLeafRowCount(int leaf) {
+        return endCodeIndexes[leaf] - (leaf == 0 ? 0 : endCodeIndexes[leaf - 1]);
+    }
+
     /** Returns null if all leaves are stored exactly. */
     public @Nullable CodeSegment getCodes() {
         return codes;
     }
 
-    /** Returns the number of coded rows from {@code firstRow} to {@code endRow}, exclusive. The segment must have codes. */
-    public int countCodes(int firstRow, int endRow) {
-        return Math.max(0, countCodesBefore(endRow) - countCodesBefore(firstRow));
+    /** Returns the number of coded rows from {@code start} to {@code end}, exclusive. The segment must have codes. */
+    public int countCodes(int start, int end) {
+        return Math.max(0, countCodesBefore(end) - countCodesBefore(start));
     }
 
-    private int countCodesBefore(int row) {
+    /** Returns the number of coded rows below the row index {@code row}. The segment must have codes. */
+    public int countCodesBefore(int row) {
+        if (exactLeaves.isEmpty()) {
+            return Math.clamp(row, firstRow, endRow) - firstRow;
+        }
         int leaf = Math.min(findFirstAbove(endRows, row), endRows.length - 1);
         return endCodeIndexes[leaf]
                 - Math.clamp(
@@ -84,6 +114,9 @@ public final class IndexSegment {
 
     /** Returns the row index of the shard that has the code {@code codeIndex}. */
     public int findRow(int codeIndex) {
+        if (exactLeaves.isEmpty()) {
+            return firstRow + codeIndex;
+        }
         int leaf = findFirstAbove(endCodeIndexes, codeIndex);
         return endRows[leaf] - (endCodeIndexes[leaf] - codeIndex);
     }
@@ -98,7 +131,7 @@ public final class IndexSegment {
     }
 
     long getMemoryBytes() {
-        return exactLeafBytes + (codes == null ? 0 : codes.getMemoryBytes());
+        return exactLeafBytes + leafBoxes.getMemoryBytes() + (codes == null ? 0 : codes.getMemoryBytes());
     }
 
     void pageOutCodes(CodeFile file) {
@@ -107,7 +140,7 @@ public final class IndexSegment {
         }
     }
 
-    /** Covers the objects of an {@link ExactLeaf}, and the column offset of each axis. */
+    /** Covers the objects of an {@link ExactLeaf}, and the column offset of each axis. A coded leaf takes less in the {@link BoxColumns}. */
     static long estimateLeafOverheadBytes(int dimension) {
         return 2L * IndexSubtree.NODE_OVERHEAD_BYTES + (long) dimension * Integer.BYTES;
     }

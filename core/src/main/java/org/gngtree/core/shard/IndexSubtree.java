@@ -8,8 +8,10 @@ import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.data.Buffers;
+import org.gngtree.core.filter.BoxGrid;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.io.SectionReader;
+import org.jspecify.annotations.Nullable;
 
 /** One subtree of a {@link ShardIndex}. Thread-safe. */
 public final class IndexSubtree {
@@ -18,8 +20,10 @@ public final class IndexSubtree {
 
     private final IndexNode root;
     private final Region region;
+    private final BoxGrid grid;
     private final IdColumn ids;
     private final SegmentSpan span;
+    private final @Nullable PlaneTree planeTree;
     private final int[] segmentStarts;
     private final List<IndexSegment> segments = new ArrayList<>();
     private final long nodeAndIdBytes;
@@ -30,9 +34,11 @@ public final class IndexSubtree {
         root = IndexNode.readFrom(Buffers.wrap(nodeBytes), dimension, firstRow);
         ids = new IdColumn(root, reader.readFrame());
         span = SegmentSpan.divideNode(root);
+        grid = new BoxGrid(root.box());
+        planeTree = PlaneTree.createTree(root);
         segmentStarts = span.streamSegments().mapToInt(SegmentSpan::firstRow).toArray();
         for (SegmentSpan segment : span.streamSegments().toList()) {
-            segments.add(new IndexSegment(reader, basis, segment));
+            segments.add(new IndexSegment(reader, basis, segment, grid));
         }
         ByteBuffer ball = Buffers.wrap(reader.readFrame());
         region = new Region(root.box(), Buffers.getFloats(ball, dimension), ball.getDouble());
@@ -49,9 +55,19 @@ public final class IndexSubtree {
         return region;
     }
 
+    /** Returns the grid of each {@link IndexSegment#getLeafBoxes}. */
+    public BoxGrid getGrid() {
+        return grid;
+    }
+
     /** Returns the id at a row index of the shard that belongs to this subtree. */
     public long getId(int row) {
         return ids.getId(row);
+    }
+
+    /** Returns null if the root has no planes that are worth testing. */
+    public @Nullable PlaneTree getPlaneTree() {
+        return planeTree;
     }
 
     /** Returns the span of all rows. */
@@ -66,6 +82,7 @@ public final class IndexSubtree {
 
     long getMemoryBytes() {
         return nodeAndIdBytes
+                + (planeTree == null ? 0 : planeTree.getMemoryBytes())
                 + segments.stream().mapToLong(IndexSegment::getMemoryBytes).sum();
     }
 

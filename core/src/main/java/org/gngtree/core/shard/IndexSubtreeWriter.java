@@ -2,12 +2,15 @@ package org.gngtree.core.shard;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
 import org.gngtree.core.codes.CodeSegment;
+import org.gngtree.core.codes.SegmentEncoder;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowSink;
 import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.io.SectionWriter;
@@ -22,17 +25,16 @@ final class IndexSubtreeWriter {
     private final Subtree subtree;
     private final long[] ids;
     private final CodeBasis basis;
-    private final RowBlock segmentRows;
+    private final RowSink leafSink;
     private final RowBlock leafRows;
     private Region region;
     private long rowChecksum;
 
-    /** @param segmentRows a reusable buffer */
-    IndexSubtreeWriter(Subtree subtree, CodeBasis basis, RowBlock segmentRows) {
+    IndexSubtreeWriter(Subtree subtree, CodeBasis basis, RowSink leafSink) {
         this.subtree = subtree;
         this.basis = basis;
-        this.segmentRows = segmentRows;
-        leafRows = new RowBlock(segmentRows.getDimension(), 0);
+        this.leafSink = leafSink;
+        leafRows = new RowBlock(subtree.rows().getDimension(), 0);
         region = createRegion(subtree);
         ids = new long[subtree.root().rowCount()];
         Arrays.setAll(ids, row -> subtree.rows().getIds()[subtree.rowOrder()[row]]);
@@ -65,27 +67,43 @@ final class IndexSubtreeWriter {
      * CodeSegment} of the former leaves, which is empty if there are none.
      */
     private void writeSegment(SegmentSpan segment, SectionWriter writer) throws IOException {
+        List<IndexNode> leaves = segment.listLeaves();
         ByteArrayOutputStream leafBytes = new ByteArrayOutputStream();
-        segmentRows.clear();
-        for (IndexNode leaf : segment.listLeaves()) {
-            leafRows.clear();
-            Kernels.gatherRows(subtree.rows(), subtree.rowOrder(), leaf.firstRow(), leaf.getEndRow(), leafRows);
-            region = region.extendBall(leafRows);
-            rowChecksum += RowChecksum.sumRows(leafRows);
-            byte[] exactBytes = ExactRowEncoder.encodeRows(leafRows);
+        boolean[] isCoded = new boolean[leaves.size()];
+        IntBuffer codedRows = IntBuffer.allocate(segment.endRow() - segment.firstRow());
+        for (int index = 0; index < leaves.size(); index++) {
+            IndexNode leaf = leaves.get(index);
+            int[] rowIndexes = Arrays.copyOfRange(subtree.rowOrder(), leaf.firstRow(), leaf.getEndRow());
+            byte[] exactBytes = ExactRowEncoder.encodeRows(subtree.rows(), rowIndexes);
             if (exactBytes == null) {
                 leafBytes.write(IndexSegment.CODED_LEAF);
-                segmentRows.addRows(leafRows);
+                codedRows.put(rowIndexes);
+                isCoded[index] = true;
             } else {
                 leafBytes.write(IndexSegment.EXACT_LEAF);
                 leafBytes.writeBytes(exactBytes);
             }
         }
         writer.writeFrame(leafBytes.toByteArray());
-        writer.writeFrame(
-                segmentRows.getRowCount() == 0
-                        ? new byte[0]
-                        : CodeSegment.encodeRows(basis, segmentRows).toBytes());
+        SegmentEncoder encoder = codedRows.position() == 0
+                ? null
+                : new SegmentEncoder(basis, subtree.rows(), Arrays.copyOf(codedRows.array(), codedRows.position()));
+        for (int index = 0; index < leaves.size(); index++) {
+            loadLeaf(leaves.get(index));
+            if (encoder != null && isCoded[index]) {
+                encoder.addRows(leafRows);
+            }
+        }
+        writer.writeFrame(encoder == null ? new byte[0] : encoder.getSegment().toBytes());
+    }
+
+    /** Copies the rows of {@code leaf} to {@link #leafRows}, and applies all steps that do not depend on their encoding. */
+    private void loadLeaf(IndexNode leaf) throws IOException {
+        leafRows.clear();
+        Kernels.gatherRows(subtree.rows(), subtree.rowOrder(), leaf.firstRow(), leaf.getEndRow(), leafRows);
+        region = region.extendBall(leafRows);
+        rowChecksum += RowChecksum.sumRows(leafRows);
+        leafSink.addRows(leafRows);
     }
 
     private static byte[] encodeBall(Region region) {

@@ -5,12 +5,11 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
-import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
-import org.gngtree.core.kernel.Hashes;
 import org.gngtree.core.tree.Subtree;
 
 /** Writes index files. The same subtrees give the same bytes on every machine and at every vector width. */
@@ -21,19 +20,25 @@ public final class IndexWriter {
 
     private IndexWriter() {}
 
+    /** Writes only the index file. */
+    public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
+            throws IOException {
+        return write(output, instanceId, subtrees, _ -> {});
+    }
+
     /**
      * Writes the index of at least one subtree. Does not flush or close {@code output}.
      *
      * <p>The first frame has int32 dimension, int32 subtree count and an int64 hash of the subtrees, which salts the later
      * checksums, so that parts of two valid files do not form a third. A frame with the {@link CodeBasis}, the frames of each subtree and a frame with the
      * returned summary follow.
+     *
+     * @param leafSink receives the rows of each leaf, in order, while they are in the processor's cache
      */
-    public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)
+    public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees, RowSink leafSink)
             throws IOException {
         SectionWriter writer = new SectionWriter(output, createHeader(instanceId));
-        long contentKey = subtrees.stream()
-                .mapToLong(subtree -> Buffers.wrap(subtree.root().hash()).getLong())
-                .reduce(0, Hashes::combine);
+        long contentKey = ShardShape.fromSubtrees(subtrees).computeContentKey(0);
         writer.writeFrame(Buffers.allocate(2 * Integer.BYTES + Long.BYTES)
                 .putInt(subtrees.getFirst().rows().getDimension())
                 .putInt(subtrees.size())
@@ -42,15 +47,10 @@ public final class IndexWriter {
         writer.extendSalt(contentKey);
         CodeBasis basis = CodeBasis.trainBasis(sampleRows(subtrees));
         writer.writeFrame(basis.toBytes());
-        int maxRowCount = subtrees.stream()
-                .mapToInt(subtree -> subtree.root().rowCount())
-                .max()
-                .orElseThrow();
-        RowBlock segmentRows = new RowBlock(basis.getDimension(), Math.min(maxRowCount, CodeSegment.MAX_ROW_COUNT));
         List<SubtreeSummary> summaries = new ArrayList<>();
         long rowChecksum = 0;
         for (Subtree subtree : subtrees) {
-            IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(subtree, basis, segmentRows);
+            IndexSubtreeWriter subtreeWriter = new IndexSubtreeWriter(subtree, basis, leafSink);
             summaries.add(subtreeWriter.writeFrames(writer));
             rowChecksum += subtreeWriter.getRowChecksum();
         }

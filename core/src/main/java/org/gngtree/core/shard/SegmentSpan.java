@@ -5,25 +5,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.core.codes.CodeSegment;
-import org.gngtree.core.filter.BoxBounds;
-import org.gngtree.core.filter.SplitPlanes;
-import org.gngtree.core.gng.Splitter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive rows that a search accepts or excludes together: a run of sibling tree nodes, or a part of a large leaf. A
  * span of at most {@link CodeSegment#MAX_ROW_COUNT} rows is a segment; a larger one is a single node, divided into parts.
  *
  * @param nodes the tree nodes that hold the rows
- * @param planes separate the nodes of the parts; null for a segment, a leaf and a split by id
  * @param parts in row order; empty for a segment
  */
-public record SegmentSpan(
-        List<IndexNode> nodes,
-        int firstRow,
-        int endRow,
-        @Nullable SplitPlanes planes,
-        List<SegmentSpan> parts) {
+public record SegmentSpan(List<IndexNode> nodes, int firstRow, int endRow, List<SegmentSpan> parts) {
     /** Returns the span of {@code node}. The result depends on the tree alone, so index files do not store it. */
     static SegmentSpan divideNode(IndexNode node) {
         if (node.rowCount() <= CodeSegment.MAX_ROW_COUNT) {
@@ -33,12 +23,11 @@ public record SegmentSpan(
                 List.of(node),
                 node.firstRow(),
                 node.getEndRow(),
-                createPlanes(node),
                 node.isLeaf() ? divideLeaf(node) : groupSiblings(node.children()));
     }
 
     private static SegmentSpan createSegment(List<IndexNode> nodes, int firstRow, int endRow) {
-        return new SegmentSpan(List.copyOf(nodes), firstRow, endRow, null, List.of());
+        return new SegmentSpan(List.copyOf(nodes), firstRow, endRow, List.of());
     }
 
     private static List<SegmentSpan> divideLeaf(IndexNode leaf) {
@@ -64,20 +53,6 @@ public record SegmentSpan(
                                     siblings.get(end - 1).getEndRow()));
         }
         return spans;
-    }
-
-    private static @Nullable SplitPlanes createPlanes(IndexNode node) {
-        Splitter splitter = node.splitter();
-        if (splitter == null || splitter.isSplitById()) {
-            return null;
-        }
-        float[] centres = splitter.getCentres();
-        double[] radii = new double[splitter.getChildCount()];
-        for (IndexNode child : node.children()) {
-            radii[child.childIndex()] = BoxBounds.computeEnclosingRadius(
-                    child.box(), centres, child.childIndex() * child.box().lower().length);
-        }
-        return new SplitPlanes(centres, radii);
     }
 
     public boolean isSegment() {

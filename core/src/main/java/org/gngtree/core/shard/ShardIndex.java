@@ -11,6 +11,7 @@ import org.gngtree.core.codes.CodeFile;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
+import org.gngtree.core.io.ReadAheadSource;
 import org.gngtree.core.io.SectionReader;
 
 /**
@@ -48,7 +49,12 @@ public final class ShardIndex {
      * @throws CorruptDataException if any byte of the file is damaged
      */
     public static ShardIndex open(ByteSource source, String instanceId) throws IOException {
-        SectionReader reader = new SectionReader(source, IndexWriter.createHeader(instanceId));
+        try (ByteSource buffered = new ReadAheadSource(source)) {
+            return readFrames(new SectionReader(buffered, IndexWriter.createHeader(instanceId)));
+        }
+    }
+
+    private static ShardIndex readFrames(SectionReader reader) throws IOException {
         ByteBuffer shape = Buffers.wrap(reader.readFrame());
         int dimension = shape.getInt();
         int subtreeCount = shape.getInt();

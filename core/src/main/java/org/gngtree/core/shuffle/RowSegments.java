@@ -5,29 +5,43 @@ import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.BitStream;
 import org.gngtree.core.io.RowPacker;
+import org.gngtree.core.kernel.Kernels;
+import org.gngtree.core.tree.AssignedRows;
 
 /**
- * The wire form of assigned rows: a block of {@link RowPacker}, then for each row the LEB128 XOR of its tree node id and the
- * previous one. A segment without rows has no bytes, and segments can be concatenated.
+ * The wire form of assigned rows: a block of {@link RowPacker}, the count and the list of its distinct tree node ids as LEB128
+ * integers, and a {@link BitStream} with each row's index in that list. A segment without rows has no bytes, and segments can be concatenated.
  */
 public final class RowSegments {
     /** Bounds the rows that an encoder or a collector holds unpacked. */
     private static final int MAX_BLOCK_BYTES = 1 << 20;
 
+    /** Keeps a block of short rows in the cache, and its list of tree node ids short. */
+    private static final int MAX_BLOCK_ROW_COUNT = 256;
+
     private RowSegments() {}
+
+    private static int countIndexBits(int listSize) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(listSize - 1);
+    }
 
     /** Collects rows and encodes them as one segment, which is a concatenation if they are many. Not thread-safe. */
     public static final class Encoder {
         private final RowPacker packer = new RowPacker();
         private final RowBlock rows;
         private final int maxBlockRowCount;
-        private int[] treeNodeIds = new int[0];
+        private final BitStream indexBits = new BitStream();
+        private final int[] distinctNodeIds = new int[MAX_BLOCK_ROW_COUNT];
+        private final int[] treeNodeIds = new int[MAX_BLOCK_ROW_COUNT];
+        private final int[] nodeIndexes = new int[MAX_BLOCK_ROW_COUNT];
+        private int distinctNodeCount;
         private ByteBuffer buffer = Buffers.allocate(0);
 
         public Encoder(int dimension) {
             rows = new RowBlock(dimension, 0);
-            maxBlockRowCount = MAX_BLOCK_BYTES / (Long.BYTES + dimension * Float.BYTES);
+            maxBlockRowCount = Math.min(MAX_BLOCK_ROW_COUNT, MAX_BLOCK_BYTES / (Long.BYTES + dimension * Float.BYTES));
         }
 
         /** Allocates the buffer for {@code rowCount} more rows at once, instead of growing it. */
@@ -41,13 +55,27 @@ public final class RowSegments {
         }
 
         public void addRow(RowBlock source, int row, int treeNodeId) {
-            if (rows.getRowCount() == treeNodeIds.length) {
-                treeNodeIds = Arrays.copyOf(treeNodeIds, 2 * treeNodeIds.length + 1);
-            }
             treeNodeIds[rows.getRowCount()] = treeNodeId;
             rows.addRow(source, row);
             if (rows.getRowCount() == maxBlockRowCount) {
                 packBlock();
+            }
+        }
+
+        /** Adds the rows {@code rowIndexes[start]} to {@code rowIndexes[end - 1]} of {@code source}, which may not be in the cache. */
+        public void addRows(AssignedRows source, int[] rowIndexes, int start, int end) {
+            for (int position = start; position < end; ) {
+                int firstRow = rows.getRowCount();
+                int count = Math.min(end - position, maxBlockRowCount - firstRow);
+                // In a loop of their own, the cache misses of the tree node ids overlap.
+                for (int index = 0; index < count; index++) {
+                    treeNodeIds[firstRow + index] = source.treeNodeIds()[rowIndexes[position + index]];
+                }
+                Kernels.gatherRows(source.rows(), rowIndexes, position, position + count, rows);
+                position += count;
+                if (rows.getRowCount() == maxBlockRowCount) {
+                    packBlock();
+                }
             }
         }
 
@@ -57,6 +85,16 @@ public final class RowSegments {
             ByteBuffer segment = buffer.slice(0, buffer.position()).order(buffer.order());
             buffer.clear();
             return segment;
+        }
+
+        private int findOrAddNode(int treeNodeId) {
+            for (int index = distinctNodeCount - 1; index >= 0; index--) {
+                if (distinctNodeIds[index] == treeNodeId) {
+                    return index;
+                }
+            }
+            distinctNodeIds[distinctNodeCount] = treeNodeId;
+            return distinctNodeCount++;
         }
 
         private int getMaxBlockSize(int rowCount) {
@@ -70,17 +108,33 @@ public final class RowSegments {
             if (rowCount > 0) {
                 reserveRows(rowCount);
                 packer.packRows(rows, buffer);
-                for (int row = 0; row < rowCount; row++) {
-                    Buffers.putVarint(buffer, treeNodeIds[row] ^ (row == 0 ? 0 : treeNodeIds[row - 1]));
-                }
+                packTreeNodeIds(rowCount);
                 rows.clear();
             }
+        }
+
+        private void packTreeNodeIds(int rowCount) {
+            distinctNodeCount = 0;
+            for (int row = 0; row < rowCount; row++) {
+                nodeIndexes[row] = findOrAddNode(treeNodeIds[row]);
+            }
+            Buffers.putVarint(buffer, distinctNodeCount);
+            for (int index = 0; index < distinctNodeCount; index++) {
+                Buffers.putVarint(buffer, distinctNodeIds[index]);
+            }
+            int bitCount = countIndexBits(distinctNodeCount);
+            indexBits.startWriting(rowCount * bitCount);
+            for (int row = 0; row < rowCount; row++) {
+                indexBits.writeBits(nodeIndexes[row], bitCount);
+            }
+            indexBits.writeTo(buffer);
         }
     }
 
     /** Collects the rows of segments into one block per tree node id. Not thread-safe. */
     public static final class Collector {
         private final RowPacker packer = new RowPacker();
+        private final BitStream indexBits = new BitStream();
         private final int[] sortedNodeIds;
         private final RowBlock[] blocks;
         private final RowBlock scratch;
@@ -104,11 +158,15 @@ public final class RowSegments {
             }
         }
 
-        private void distributeRows(ByteBuffer treeNodeIds) {
-            int treeNodeId = 0;
+        private void distributeRows(ByteBuffer buffer) {
+            RowBlock[] targets = new RowBlock[(int) Buffers.getVarint(buffer)];
+            for (int index = 0; index < targets.length; index++) {
+                targets[index] = blocks[Arrays.binarySearch(sortedNodeIds, (int) Buffers.getVarint(buffer))];
+            }
+            int bitCount = countIndexBits(targets.length);
+            indexBits.startReading(buffer);
             for (int row = 0; row < scratch.getRowCount(); row++) {
-                treeNodeId ^= (int) Buffers.getVarint(treeNodeIds);
-                blocks[Arrays.binarySearch(sortedNodeIds, treeNodeId)].addRow(scratch, row);
+                targets[(int) indexBits.readBits(bitCount) & ((1 << bitCount) - 1)].addRow(scratch, row);
             }
         }
     }

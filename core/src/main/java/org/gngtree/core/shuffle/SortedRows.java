@@ -1,7 +1,6 @@
 package org.gngtree.core.shuffle;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.tree.AssignedRows;
@@ -44,18 +43,16 @@ public final class SortedRows {
         int shard = segmentIndex / blocks.size();
         AssignedRows block = blocks.get(segmentIndex % blocks.size());
         RowGroups groups = rowsByShard.get(segmentIndex % blocks.size());
-        for (int index = groups.getStart(shard); index < groups.getStart(shard + 1); index++) {
-            int row = groups.getRowIndexes()[index];
-            encoder.addRow(block.rows(), row, block.treeNodeIds()[row]);
-        }
+        encoder.addRows(block, groups.getRowIndexes(), groups.getStart(shard), groups.getStart(shard + 1));
         return encoder.finishSegment();
     }
 
     private static RowGroups sortBlock(AssignedRows block, ShardMap shardMap) {
         int[] shardByNodeId = shardMap.shardByNodeId();
-        int[] shards = Arrays.stream(block.treeNodeIds())
-                .map(treeNodeId -> shardByNodeId[treeNodeId])
-                .toArray();
+        int[] shards = block.treeNodeIds().clone();
+        for (int row = 0; row < shards.length; row++) {
+            shards[row] = shardByNodeId[shards[row]];
+        }
         return RowGroups.sort(shards, shardMap.shardCount(), 0);
     }
 }

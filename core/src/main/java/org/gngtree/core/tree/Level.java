@@ -3,6 +3,7 @@ package org.gngtree.core.tree;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
@@ -54,8 +55,18 @@ public final class Level {
         return parentNodeIds.length * PREFERRED_ROWS_PER_PARENT;
     }
 
-    public boolean splitsNode(int treeNodeId) {
-        return getParentIndex(treeNodeId) != RowGroups.NO_GROUP;
+    /** Returns the indexes of those {@code treeNodeIds} that this level splits. */
+    public BitSet findSplitRows(int[] treeNodeIds) {
+        long[] words = new long[Math.ceilDiv(treeNodeIds.length, Long.SIZE)];
+        for (int index = 0; index < words.length; index++) {
+            long word = 0;
+            for (int row = Math.min(treeNodeIds.length, (index + 1) * Long.SIZE) - 1; row >= index * Long.SIZE; row--) {
+                // Only NO_GROUP is negative. A branch would be unpredictable.
+                word = (word << 1) | (~getParentIndex(treeNodeIds[row]) >>> (Integer.SIZE - 1));
+            }
+            words[index] = word;
+        }
+        return BitSet.valueOf(words);
     }
 
     private int getParentIndex(int treeNodeId) {

@@ -2,7 +2,8 @@ package org.gngtree.core.tree;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.SampleSelector;
 import org.gngtree.core.gng.TreeParameters;
@@ -13,40 +14,55 @@ public final class SampleSelectors {
     private final int firstNodeId;
     private final @Nullable SampleSelector[] selectors;
 
-    private SampleSelectors(TreeParameters parameters, int[] treeNodeIds, List<NodeSpec> specs) {
+    /** {@code selectorFunction} takes an index in the ascending {@code treeNodeIds}. */
+    private SampleSelectors(int[] treeNodeIds, IntFunction<SampleSelector> selectorFunction) {
         firstNodeId = treeNodeIds[0];
         selectors = new SampleSelector[treeNodeIds[treeNodeIds.length - 1] - firstNodeId + 1];
         for (int index = 0; index < treeNodeIds.length; index++) {
-            selectors[treeNodeIds[index] - firstNodeId] = SampleSelector.of(parameters, specs.get(index));
+            selectors[treeNodeIds[index] - firstNodeId] = selectorFunction.apply(index);
         }
     }
 
     /** Selects the rows that {@code nodes} train on. */
     public static SampleSelectors selectSamples(TreeParameters parameters, OpenNodes nodes) {
-        return new SampleSelectors(parameters, nodes.treeNodeIds(), nodes.specs());
+        return new SampleSelectors(
+                nodes.treeNodeIds(),
+                index -> SampleSelector.of(parameters, nodes.specs().get(index)));
+    }
+
+    /** Selects all rows of the ascending {@code treeNodeIds}. */
+    public static SampleSelectors selectAllRows(int[] treeNodeIds) {
+        return new SampleSelectors(treeNodeIds, _ -> SampleSelector.ALL_ROWS);
     }
 
     /**
-     * Selects candidates for the samples of the children of {@code level} before their rows are counted. A larger tree node
+     * Selects candidates for the samples of the children {@code treeNodeIds} of {@code level} before their rows are counted. A larger tree node
      * samples a smaller fraction of its rows, so the sample of the smallest possible open node normally includes it.
      */
     public static SampleSelectors selectCandidates(
-            TreeParameters parameters, Level level, OpenNodes parents, long subtreeRowLimit) {
+            TreeParameters parameters, Level level, OpenNodes parents, long subtreeRowLimit, int[] treeNodeIds) {
         List<NodeSpec> specs =
                 level.predictChildSpecs(parents.specs(), Math.max(subtreeRowLimit, parameters.leafSize()) + 1);
-        int firstNodeId = level.getFirstChildNodeId();
         return new SampleSelectors(
-                parameters,
-                IntStream.range(firstNodeId, firstNodeId + specs.size()).toArray(),
-                specs);
+                treeNodeIds,
+                index -> SampleSelector.of(parameters, specs.get(treeNodeIds[index] - level.getFirstChildNodeId())));
     }
 
     /** Returns the indexes of the selected rows, of which row i has the id {@code firstId + i} and {@code treeNodeIds[i]}. */
     public int[] selectRows(long firstId, int[] treeNodeIds) {
+        return selectRows(row -> firstId + row, treeNodeIds);
+    }
+
+    /** Returns the indexes of the selected rows, of which row i has {@code ids[i]} and {@code treeNodeIds[i]}. */
+    public int[] selectRows(long[] ids, int[] treeNodeIds) {
+        return selectRows(row -> ids[row], treeNodeIds);
+    }
+
+    private int[] selectRows(IntToLongFunction idFunction, int[] treeNodeIds) {
         int[] rows = new int[treeNodeIds.length];
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
-            if (containsRow(treeNodeIds[row], firstId + row)) {
+            if (containsRow(treeNodeIds[row], idFunction.applyAsLong(row))) {
                 rows[count++] = row;
             }
         }
@@ -56,15 +72,6 @@ public final class SampleSelectors {
     boolean containsRow(int treeNodeId, long id) {
         SampleSelector selector = findSelector(treeNodeId);
         return selector != null && selector.contains(id);
-    }
-
-    /** Returns whether these selectors contain every row that {@code other} contains. */
-    public boolean includesSamples(SampleSelectors other) {
-        return IntStream.range(0, other.selectors.length).allMatch(index -> {
-            SampleSelector required = other.selectors[index];
-            SampleSelector selector = findSelector(other.firstNodeId + index);
-            return required == null || (selector != null && selector.includesSample(required));
-        });
     }
 
     /** Returns the id that follows those of all tree nodes with a selector. */

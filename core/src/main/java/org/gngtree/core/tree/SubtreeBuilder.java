@@ -2,6 +2,7 @@ package org.gngtree.core.tree;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.NodeSpec;
@@ -20,10 +21,10 @@ public final class SubtreeBuilder {
     private final int[] rowOrder;
     private final RowPartitioner partitioner;
 
-    private SubtreeBuilder(TreeParameters parameters, RowBlock rows) {
+    private SubtreeBuilder(TreeParameters parameters, RowBlock rows, int[] rowOrder) {
         this.parameters = parameters;
         this.rows = rows;
-        this.rowOrder = RowGroups.createRange(0, rows.getRowCount());
+        this.rowOrder = rowOrder;
         this.partitioner = new RowPartitioner(rows, rowOrder);
     }
 
@@ -39,7 +40,14 @@ public final class SubtreeBuilder {
             throw new IllegalArgumentException("a subtree needs at least one row and the " + spec.rowCount()
                     + " rows of its spec, got " + rowCount);
         }
-        SubtreeBuilder builder = new SubtreeBuilder(parameters, rows);
+        return build(parameters, spec, rows, 0);
+    }
+
+    /** Builds the subtree of {@code spec} from its rows at {@code firstRow}. It accesses no other row, so subtrees can share a block. */
+    public static Subtree build(TreeParameters parameters, NodeSpec spec, RowBlock rows, int firstRow) {
+        int rowCount = Math.toIntExact(spec.rowCount());
+        Objects.checkFromIndexSize(firstRow, rowCount, rows.getRowCount());
+        SubtreeBuilder builder = new SubtreeBuilder(parameters, rows, RowGroups.createRange(firstRow, rowCount));
         IdRange range = builder.findIdRange(0, rowCount);
         if (range.minId() != spec.minId() || range.maxId() != spec.maxId()) {
             throw new IllegalArgumentException("row ids span " + range.minId() + " to " + range.maxId() + ", expected "

@@ -53,7 +53,12 @@ final class CheckingSink implements CandidateSink {
     }
 
     static void checkScan(CodeSegment segment, int firstRow, int endRow, List<CheckingSink> sinks) {
-        SegmentScanner.scanRows(
+        checkScan(new SegmentScanner(), segment, firstRow, endRow, sinks);
+    }
+
+    static void checkScan(
+            SegmentScanner scanner, CodeSegment segment, int firstRow, int endRow, List<CheckingSink> sinks) {
+        scanner.scanRows(
                 segment,
                 firstRow,
                 endRow,
@@ -77,6 +82,13 @@ final class CheckingSink implements CandidateSink {
 
     int getOfferedRowCount() {
         return offeredRows.cardinality();
+    }
+
+    @Override
+    public BitSet getBlocks() {
+        BitSet blocks = new BitSet();
+        blocks.set(0, Math.ceilDiv(distances.length, CodeSegment.BLOCK_ROW_COUNT));
+        return blocks;
     }
 
     @Override

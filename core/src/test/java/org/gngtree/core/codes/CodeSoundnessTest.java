@@ -1,6 +1,7 @@
 package org.gngtree.core.codes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.QueryGenerator;
 import org.gngtree.core.shard.InputKind;
@@ -45,6 +47,41 @@ public class CodeSoundnessTest {
                 .mapToObj(row -> CheckingSink.createForNearest(basis, rows, copyRow(rows, row), 3))
                 .toList();
         CheckingSink.checkScan(CodeSegment.encodeRows(basis, rows), 0, rows.getRowCount(), sinks);
+    }
+
+    /** A scanner that took the columns of a resident segment for its buffer would overwrite them with the next page that it reads. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, 16, 64, 129})
+    void oneScannerAlternatesBetweenResidentAndPagedOutSegments(int dimension) {
+        SplittableRandom random = new SplittableRandom(dimension);
+        SegmentScanner scanner = new SegmentScanner();
+        List<Runnable> scans = new ArrayList<>();
+        for (int variant = 0; variant < 3; variant++) {
+            RowBlock rows = RowBlock.wrap(dimension, 0, InputKind.CLUSTERS.generateValues(random, 2100, dimension));
+            CodeBasis basis = CodeBasis.trainBasis(rows);
+            CodeSegment encoded = CodeSegment.encodeRows(basis, rows);
+            byte[] bytes = encoded.toBytes();
+            CodeSegment segment = variant == 0 ? encoded : CodeSegment.fromBytes(basis, bytes);
+            if (variant == 2) {
+                segment.pageOutColumns(
+                        reader -> assertThatCode(() -> reader.readFrom(new ArrayByteSource(bytes)))
+                                .doesNotThrowAnyException(),
+                        0);
+            }
+            scans.add(() -> CheckingSink.checkScan(
+                    scanner,
+                    segment,
+                    0,
+                    rows.getRowCount(),
+                    List.of(CheckingSink.createForRadius(
+                            basis, rows, copyRow(rows, random.nextInt(rows.getRowCount())), 20))));
+        }
+        for (Runnable first : scans) {
+            for (Runnable second : scans) {
+                first.run();
+                second.run();
+            }
+        }
     }
 
     /**

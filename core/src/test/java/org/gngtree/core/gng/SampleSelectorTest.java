@@ -2,40 +2,23 @@ package org.gngtree.core.gng;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Random;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SampleSelectorTest {
     private static final TreeParameters PARAMETERS = new TreeParameters(1, TreeParameters.DEFAULT_LEAF_SIZE);
 
-    /** A false claim would drop rows from a training sample, and change the tree. */
-    @Test
-    void claimsToIncludeASampleOnlyIfItContainsAllOfItsIds() {
-        Random random = new Random(1);
-        int includedCount = 0;
-        for (int iteration = 0; iteration < 400; iteration++) {
-            SampleSelector first = createSelector(random.nextInt(2), drawRowCount(random));
-            SampleSelector second = createSelector(random.nextInt(2), drawRowCount(random));
-            if (first.includesSample(second)) {
-                includedCount++;
-                assertThat(LongStream.range(0, 100_000).filter(id -> second.contains(id) && !first.contains(id)))
-                        .isEmpty();
-            }
-        }
-        assertThat(includedCount).isBetween(50, 200);
-    }
-
-    @Test
-    void includesTheSamplesOfLargerNodes() {
+    /** Otherwise a pass would not retain the whole sample of the next level, and the rest would be read from disk. */
+    @ParameterizedTest
+    @ValueSource(longs = {500_009, 1_000_000, 30_000_000, 2_000_000_000})
+    void includesTheSamplesOfLargerNodes(long rowCount) {
         SampleSelector smallest = createSelector(7, 500_001);
 
-        assertThat(LongStream.of(500_001, 500_009, 1_000_000, 30_000_000, 2_000_000_000))
-                .allMatch(rowCount -> smallest.includesSample(createSelector(7, rowCount)));
-    }
-
-    private static long drawRowCount(Random random) {
-        return 1100 + random.nextLong(1L << random.nextInt(10, 32));
+        assertThat(LongStream.range(0, 1_000_000).filter(createSelector(7, rowCount)::contains))
+                .isNotEmpty()
+                .allMatch(smallest::contains)
+                .allMatch(SampleSelector.ALL_ROWS::contains);
     }
 
     private static SampleSelector createSelector(long key, long rowCount) {

@@ -43,13 +43,13 @@ class RowPackerTest {
     }
 
     @Test
-    void packsOrdinaryValuesInto28Bits() {
+    void packsOrdinaryValuesInto27Bits() {
         float[] values = new float[1000 * 64];
         for (int index = 0; index < values.length; index++) {
             values[index] = (float) random.nextGaussian();
         }
 
-        assertThat(packRows(RowBlock.wrap(64, 1L << 40, values)).remaining()).isLessThan(1000 * 226);
+        assertThat(packRows(RowBlock.wrap(64, 1L << 40, values)).remaining()).isLessThan(1000 * 218);
     }
 
     private float drawOutlier() {

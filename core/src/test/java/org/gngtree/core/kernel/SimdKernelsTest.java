@@ -92,11 +92,12 @@ class SimdKernelsTest {
     private static Object[] packAndUnpackPlanes(KernelSet kernels, float[] values, int planeLength) {
         int base = PlanePacking.toWord(0x1p-10f, 0);
         int[] words = new int[values.length];
+        int[] exponents = new int[planeLength];
         int[] highBits = new int[planeLength];
         float[] unpacked = new float[values.length];
-        boolean hasLostBits = kernels.packPlanes(values, 0, planeLength, base, words, highBits);
-        kernels.unpackPlanes(words, planeLength, base, unpacked, 0);
-        return new Object[] {hasLostBits, words, highBits, unpacked};
+        boolean hasLostBits = kernels.packPlanes(values, 0, planeLength, base, words, exponents, highBits);
+        kernels.unpackPlanes(words, exponents, planeLength, base, unpacked, 0);
+        return new Object[] {hasLostBits, words, exponents, highBits, unpacked};
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.Random;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.rows.RowFile;
@@ -67,7 +68,10 @@ class LocalBuilderTest {
         assertThat(result.leafCount()).isEqualTo(expected.root().getLeaves().size());
         assertThat(result.meanSquaredDistance() * rows.getRowCount())
                 .isCloseTo(
-                        LocalBuilder.computeSquaredError(expected, new RowBlock(rows.getDimension(), 0)),
+                        expected.root().getLeaves().stream()
+                                .mapToDouble(leaf -> Region.computeSquaredError(
+                                        expected.copyRows(leaf, new RowBlock(rows.getDimension(), 0)), leaf.box()))
+                                .sum(),
                         withinPercentage(1e-6));
         assertThat(result.constructionSeconds()).isPositive();
         try (LocalIndex index = LocalIndex.open(output)) {

@@ -53,6 +53,26 @@ class RouterSoundnessTest {
         }
     }
 
+    /** Only nodes of about 32,768 rows or more have planes within their subtree. Each radius passes exactly through a row. */
+    @ParameterizedTest
+    @EnumSource
+    void planesOfALargeSubtreeKeepEveryMatchingRow(InputKind kind) throws IOException {
+        for (int dimension : new int[] {3, 17}) {
+            RowBlock rows = FilterSoundnessTest.generateRows(random, kind, 40_000, dimension, 150);
+            TestSearch search = TestSearch.buildIndex(rows, 1024, rows.getRowCount());
+            QueryGenerator generator = new QueryGenerator(random, kind, rows);
+            for (int trial = 0; trial < 10; trial++) {
+                Query.Knn nearest = new Query.Knn(generator.generateVector(), random.nextInt(1, 300));
+                search.checkQuery(nearest);
+                search.checkQuery(new Query.Radius(
+                        nearest.vector(),
+                        IndependentScan.scanRows(rows, nearest).getBound(nearest),
+                        -1,
+                        1000));
+            }
+        }
+    }
+
     /**
      * Puts a row within rounding of the plane between two centres, where the assignment can choose the farther one, and
      * the query on the plane's normal through the row. Further levels with random centres combine their planes with it.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.FloatBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -36,6 +37,29 @@ class ChunkFileTest {
             assertThat(Arrays.mismatch(
                             rows.getValues(), Arrays.copyOfRange(values, firstRow * dimension, endRow * dimension)))
                     .isEqualTo(-1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1,1", "5001,64,1024", "5001,64,3", "5001,64,4000", "90000,1,1001", "3333,67,50", "70,2048,9"})
+    void streamsAnyRangeInFullBatches(int rowCount, int dimension, int batchRowCount) throws IOException {
+        SplittableRandom random = new SplittableRandom(rowCount);
+        float[] values = InputKind.WHOLE_RANGE.generateValues(random, rowCount, dimension);
+        ChunkFile chunk = openChunk(writeChunk("a", dimension, values));
+        float[] buffer = new float[batchRowCount * dimension];
+        for (int trial = 0; trial < 20; trial++) {
+            int firstRow = random.nextInt(rowCount);
+            int endRow = trial == 0 ? rowCount : random.nextInt(firstRow, rowCount + 1);
+            FloatBuffer streamed = FloatBuffer.allocate((endRow - firstRow) * dimension);
+
+            chunk.streamRows(firstRow, endRow - firstRow, buffer, (start, count) -> {
+                assertThat(start).isEqualTo(firstRow + streamed.position() / dimension);
+                assertThat(count).isEqualTo(Math.min(batchRowCount, endRow - start));
+                streamed.put(buffer, 0, count * dimension);
+            });
+
+            assertThat(streamed.array())
+                    .isEqualTo(Arrays.copyOfRange(values, firstRow * dimension, endRow * dimension));
         }
     }
 

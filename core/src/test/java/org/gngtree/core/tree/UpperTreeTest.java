@@ -27,7 +27,8 @@ class UpperTreeTest {
         assertThat(tree.getSpec(3)).isEqualTo(root.getSpec(0).createChild(2, 2, 11, 14));
 
         Level second = tree.createLevel(List.of(Splitter.ofIdRanges(10, 13, 2)));
-        assertThat(IntStream.range(0, 6).filter(second::splitsNode)).containsExactly(1);
+        assertThat(second.findSplitRows(IntStream.range(0, 6).toArray()).stream())
+                .containsExactly(1);
         second.assignRows(rows, treeNodeIds);
         assertThat(treeNodeIds).containsExactly(4, 3, 5, 5, 3);
         tree = tree.grow(second, second.countChildren(10, treeNodeIds));
@@ -45,6 +46,19 @@ class UpperTreeTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> root.grow(level, partial.merge(partial)))
                 .withMessageContaining("6 rows");
+    }
+
+    @Test
+    void forecastIncludesEveryChildThatMayExceedTheLimit() {
+        UpperTree tree = UpperTree.createRoot(PARAMETERS, 1, 1_000_000, 0, 999_999, 100_000);
+
+        OpenNodeForecast sampled = OpenNodeForecast.fromSamples(tree, List.of(new int[] {500, 950, 0, 8550}), 100_000);
+        OpenNodeForecast unknown = OpenNodeForecast.fromSamples(tree, List.of(new int[3]), 100_000);
+
+        assertThat(sampled.treeNodeIds()).containsExactly(2, 4);
+        assertThat(sampled.rowCount()).isBetween(949_000L, 951_000L);
+        assertThat(unknown.treeNodeIds()).containsExactly(1, 2, 3);
+        assertThat(unknown.rowCount()).isEqualTo(1_000_000);
     }
 
     @Test

@@ -4,10 +4,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -24,6 +28,8 @@ public final class FileMonitor implements ClusterListener {
     private final SimulatedCluster cluster;
     private final Map<String, byte[]> originalContents = new HashMap<>();
 
+    private final Map<String, Set<String>> writersByName = new HashMap<>();
+
     public FileMonitor(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -35,6 +41,7 @@ public final class FileMonitor implements ClusterListener {
             return;
         }
         if (operation == SimulatedDisk.Operation.RENAME) {
+            writersByName.computeIfAbsent(fileName, _ -> new HashSet<>()).add(node.getName());
             originalContents.computeIfAbsent(getContentKey(fileName, file), _ -> file.getContents());
             cluster.getTrace()
                     .require(
@@ -44,6 +51,39 @@ public final class FileMonitor implements ClusterListener {
         } else if (operation == SimulatedDisk.Operation.DELETE) {
             checkDeletion(node, fileName, file);
         }
+    }
+
+    @Override
+    public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+        if (committed && command instanceof MemberCommands.ChangeReplicas(var changes)) {
+            changes.stream()
+                    .filter(change -> BlobKind.CHUNK.matchesName(change.blobName()))
+                    .forEach(this::checkReplicaChange);
+        }
+    }
+
+    /** A worker that is not draining stays a replica until enough others have stored the chunk. */
+    private void checkReplicaChange(MemberCommands.ChangeReplicas.Change change) {
+        boolean dropsIntactReplica = change.expectedReplicas().stream()
+                .anyMatch(worker -> !change.replicas().contains(worker)
+                        && acceptsData(worker)
+                        && cluster.hasIntactFile(worker, change.blobName()));
+        if (dropsIntactReplica) {
+            Set<String> writers = writersByName.getOrDefault(change.blobName(), Set.of());
+            cluster.getTrace().incrementCounter("chunk moves");
+            cluster.getTrace()
+                    .require(
+                            writers.containsAll(change.replicas())
+                                    && change.replicas().size()
+                                            >= Math.min(cluster.getShape().workerCount(), cluster.getReplicaCount()),
+                            "replica-dropped",
+                            () -> change + " is committed, but only " + writers + " have stored the file");
+        }
+    }
+
+    private boolean acceptsData(String worker) {
+        Member member = cluster.getCommittedCatalog().members().get(worker);
+        return member != null && member.acceptsData();
     }
 
     /** Describes a file that lacks replicas, differs from its original or is garbage; returns null if there is none. */

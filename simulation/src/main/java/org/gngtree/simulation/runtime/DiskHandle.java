@@ -102,6 +102,7 @@ final class DiskHandle implements Disk {
         private final String name;
         private final SimulatedFile file;
         private boolean closed;
+        private boolean isMapped;
 
         OpenFile(String name, SimulatedFile file) {
             this.name = name;
@@ -134,7 +135,17 @@ final class DiskHandle implements Disk {
         @Override
         public void readFully(long position, ByteBuffer destination) throws IOException {
             checkOpen();
+            if (isMapped) {
+                file.checkMappedRead();
+            }
             file.readFully(position, destination);
+        }
+
+        @Override
+        public ByteSource mapContents() {
+            OpenFile mapping = new OpenFile(name, file);
+            mapping.isMapped = true;
+            return mapping;
         }
 
         @Override

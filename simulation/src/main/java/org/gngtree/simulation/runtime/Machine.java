@@ -14,6 +14,8 @@ public final class Machine {
     private boolean poweredOn = true;
     private long wallClockOffsetMillis;
     private int diskSlowdown = 1;
+    private int searchSlowdown = 1;
+    private int backgroundSlowdown = 1;
 
     /** Creates a machine whose process has not been started. */
     public Machine(EventLoop loop, String name, Hardware hardware, SimulatedDisk.Observer diskObserver) {
@@ -80,12 +82,21 @@ public final class Machine {
         diskSlowdown = factor;
     }
 
+    public void setBackgroundSlowdown(int factor) {
+        backgroundSlowdown = factor;
+    }
+
+    /** Multiplies the duration of a search's units of work by {@code factor}. */
+    public void setSearchSlowdown(int factor) {
+        searchSlowdown = factor;
+    }
+
     long drawWorkNanos(Scheduler.WorkClass workClass) {
         return loop.getRandom()
                 .drawDelay(
                         switch (workClass) {
-                            case QUERY, EXPENSIVE_QUERY -> hardware.workNanos() / 10;
-                            case BACKGROUND, SOURCE -> hardware.workNanos();
+                            case QUERY, EXPENSIVE_QUERY -> hardware.workNanos() / 10 * searchSlowdown;
+                            case BACKGROUND, SOURCE -> hardware.workNanos() * backgroundSlowdown;
                             case DISK -> hardware.diskNanos() * diskSlowdown;
                         });
     }

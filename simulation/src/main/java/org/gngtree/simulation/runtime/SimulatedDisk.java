@@ -89,10 +89,11 @@ public final class SimulatedDisk {
     /** Atomically removes the entry {@code removedName} and links {@code file} as {@code addedName}. */
     void changeDirectory(@Nullable String removedName, @Nullable String addedName, SimulatedFile file) {
         DirectoryChange change = new DirectoryChange(removedName, addedName, file);
+        SimulatedFile unlinkedFile = addedName == null ? file : files.get(addedName);
         change.applyTo(files);
         unsyncedChanges.add(change);
-        if (addedName == null) {
-            usableBytes += file.getSize();
+        if (unlinkedFile != null) {
+            usableBytes += unlinkedFile.getSize();
         }
     }
 

@@ -10,6 +10,7 @@ public final class SimulatedFile {
     private int size;
     private int syncedSize;
     private boolean damaged;
+    private boolean failsMappedReads;
 
     public int getSize() {
         return size;
@@ -53,6 +54,18 @@ public final class SimulatedFile {
         damaged = true;
         size = newSize;
         syncedSize = Math.min(syncedSize, size);
+    }
+
+    /** Makes the disk fail every page fault in a memory mapping of this file. */
+    public void failMappedReads() {
+        failsMappedReads = true;
+    }
+
+    /** Throws what the JVM throws for a failed page fault. */
+    void checkMappedRead() {
+        if (failsMappedReads) {
+            throw new InternalError("a fault occurred in an unsafe memory access operation");
+        }
     }
 
     void appendBytes(ByteBuffer source, int length) {

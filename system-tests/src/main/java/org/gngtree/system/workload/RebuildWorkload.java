@@ -20,6 +20,9 @@ public final class RebuildWorkload implements AutoCloseable {
     private static final int MAX_POLL_INTERVAL_MILLIS = 250;
     private static final Duration VERIFY_INTERVAL = Duration.ofSeconds(5);
 
+    /** The only build may end within a second, and must be read often enough meanwhile. */
+    private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(10);
+
     private final Session session;
     private final Consumer<String> stageListener;
     private final List<Operation> submissions = new CopyOnWriteArrayList<>();
@@ -38,7 +41,7 @@ public final class RebuildWorkload implements AutoCloseable {
         AtomicReference<BuildStatus> reference = new AtomicReference<>();
         threads.runTask("the inspection", () -> reference.set(new DatasetInspector(session).findReferenceBuild()));
         long firstVersion = session.state().getLatestVersion();
-        StatusPollers.startClients(session);
+        StatusPollers.startClients(session, STATUS_POLL_INTERVAL);
         QueryClient.startClients(session, new QueryPool(session.options(), false), firstVersion);
         stageListener.accept("clients started");
         Thread.sleep(margin);

@@ -14,11 +14,15 @@ final class StatusPollers {
     private StatusPollers() {}
 
     static void startClients(Session session) {
+        startClients(session, POLL_INTERVAL);
+    }
+
+    static void startClients(Session session, Duration pollInterval) {
         for (int index = 0; index < CLIENT_COUNT; index++) {
             String name = "poller-" + index;
             Random random = session.options().createRandom(name);
             List<String> endpoints = session.assignEndpoints(index, CLIENT_COUNT);
-            session.threads().startClient(name, POLL_INTERVAL, () -> pollStatus(session, name, endpoints, random));
+            session.threads().startClient(name, pollInterval, () -> pollStatus(session, name, endpoints, random));
         }
     }
 

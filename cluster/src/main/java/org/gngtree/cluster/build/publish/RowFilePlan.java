@@ -1,16 +1,10 @@
 package org.gngtree.cluster.build.publish;
 
-import java.util.List;
 import java.util.Objects;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.build.workspace.BuildSizing;
-import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.cluster.storage.BlobStore;
-import org.gngtree.core.rows.RowFileWriter;
-import org.gngtree.core.tree.Subtree;
 
-/** What the builder of a shard does with its rows once the index file is stored. */
+/** Whether the builder of a shard keeps its rows. */
 public sealed interface RowFilePlan {
     static RowFilePlan fromExecutionPlan(ExecutionPlan plan) {
         return switch (Objects.requireNonNullElse(plan.rowFiles(), ExecutionPlan.RowFiles.ON_BUILDER)) {
@@ -19,11 +13,10 @@ public sealed interface RowFilePlan {
         };
     }
 
-    /** Returns an upper bound of the disk space that {@link #storeRows} takes. */
+    /** Returns an upper bound of the disk space that the row file takes. */
     long estimateDiskBytes(long rowCount, int dimension);
 
-    /** Stores the row file {@code name} if this plan has one. A failure is ignored, since no answer needs the file. */
-    void storeRows(BlobStore store, String name, List<Subtree> subtrees);
+    boolean storesRows();
 
     /** See {@link ExecutionPlan.RowFiles#ON_BUILDER}. */
     record OnBuilder() implements RowFilePlan {
@@ -33,18 +26,8 @@ public sealed interface RowFilePlan {
         }
 
         @Override
-        public void storeRows(BlobStore store, String name, List<Subtree> subtrees) {
-            long expectedBytes = subtrees.stream()
-                    .mapToLong(subtree -> estimateDiskBytes(
-                            subtree.root().rowCount(), subtree.rows().getDimension()))
-                    .sum();
-            Tasks.tryAction(
-                    "Storing " + name,
-                    () -> store.storeContents(
-                            name,
-                            expectedBytes,
-                            Scheduler.WorkClass.BACKGROUND,
-                            output -> RowFileWriter.write(output, name, subtrees)));
+        public boolean storesRows() {
+            return true;
         }
     }
 
@@ -56,6 +39,8 @@ public sealed interface RowFilePlan {
         }
 
         @Override
-        public void storeRows(BlobStore store, String name, List<Subtree> subtrees) {}
+        public boolean storesRows() {
+            return false;
+        }
     }
 }

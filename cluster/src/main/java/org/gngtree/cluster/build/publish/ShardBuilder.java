@@ -13,22 +13,17 @@ import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.BlobKind;
-import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
-import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.NodeSpec;
-import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.shuffle.RowSegments;
@@ -121,13 +116,11 @@ public final class ShardBuilder {
                 workspace.getInput().parameters(),
                 rowCount,
                 workspace.getInput().dimension());
-        try (TemporaryFile file = store.createTemporaryFile(expectedBytes)) {
-            List<Subtree> subtrees = buildSubtrees(workspace, request);
-            ShardSummary summary = recordStep(
-                    request,
-                    "Write",
-                    () -> file.writeContents(
-                            Scheduler.WorkClass.BACKGROUND, output -> IndexWriter.write(output, name, subtrees)));
+        RowFilePlan plan = RowFilePlan.fromExecutionPlan(workspace.getInput().plan());
+        try (TemporaryFile file = store.createTemporaryFile(expectedBytes);
+                ShardFiles files =
+                        new ShardFiles(store, plan, name, expectedBytes, buildSubtrees(workspace, request))) {
+            ShardSummary summary = recordStep(request, "Write", () -> files.writeFiles(file));
             Blob expectedBlob = request.expectedBlob();
             if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
                 throw new IllegalStateException("the rebuilt index file " + name + " differs from the original");
@@ -135,31 +128,13 @@ public final class ShardBuilder {
             if (expectedBlob == null) {
                 versionLoader.markBuiltShard(name);
             }
-            Blob blob = recordStep(request, "Sync", () -> file.commitAs(name));
-            recordStep(request, "Write rows of", () -> {
-                RowFilePlan.fromExecutionPlan(workspace.getInput().plan())
-                        .storeRows(store, job.key().getRowsName(request.shardIndex()), subtrees);
-                return true;
+            Blob blob = recordStep(request, "Sync", () -> {
+                Blob index = file.commitAs(name);
+                files.commitCacheFiles();
+                return index;
             });
-            recordStep(
-                    request,
-                    "Write cells of",
-                    () -> storeCells(BlobNames.getSiblingName(name, BlobKind.CELLS), summary, subtrees));
             return new ShardResult(blob, summary.toBytes());
         }
-    }
-
-    /** A failure is ignored, since no answer needs the file. */
-    private boolean storeCells(String name, ShardSummary summary, List<Subtree> subtrees) {
-        long expectedBytes = CellFileWriter.estimateFileSize(
-                summary.getRowCount(), subtrees.getFirst().rows().getDimension());
-        return Tasks.tryAction(
-                "Storing " + name,
-                () -> store.storeContents(
-                        name,
-                        expectedBytes,
-                        Scheduler.WorkClass.BACKGROUND,
-                        output -> CellFileWriter.writeFromSubtrees(output, name, summary, subtrees)));
     }
 
     private List<Subtree> buildSubtrees(Workspace workspace, ShardRequest request) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -37,8 +38,11 @@ final class RowExchange {
     /** No pull is hedged for this long after a source was seen sorting, or one failover would cause the next. */
     private static final Duration SORTING_WINDOW = Duration.ofSeconds(12);
 
-    /** A pull keeps about this many transfers in flight, in at least as many and at most {@link #MAX_CALL_COUNT} calls. */
-    private static final int TRANSFERS_IN_FLIGHT = 6;
+    /** A pull keeps about this many transfers in flight. More only lengthen the queues in which queries wait; see journal/rebuild-under-load.md. */
+    private static final int TRANSFERS_IN_FLIGHT = 4;
+
+    /** However large the replies, a pull has one call more than the worker has cores, up to this many. */
+    private static final int MAX_LARGE_CALL_COUNT = 6;
 
     private static final int MAX_CALL_COUNT = 128;
 
@@ -94,18 +98,19 @@ final class RowExchange {
                 workspace.getInput().getShardBytes(),
                 node.getCatalog().members().size());
         long callCount = (long) TRANSFERS_IN_FLIGHT * node.settings().transferBytes() / replyBytes;
-        return Math.clamp(callCount, TRANSFERS_IN_FLIGHT, MAX_CALL_COUNT);
+        int minCallCount = Math.min(node.scheduler().getCoreCount() + 1, MAX_LARGE_CALL_COUNT);
+        return Math.clamp(callCount, minCallCount, MAX_CALL_COUNT);
     }
 
     void pullRows(Workspace workspace, PullKind kind, Route route, PullRequest request, Consumer<ByteBuffer> sink) {
+        Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(request.job());
         new Scatter<Integer, List<ByteBuffer>>(
                         node.scheduler(),
                         route.hedgePolicy(),
-                        index -> route.targetFunction()
-                                .apply(workspace.getInput().orderReplicas(node, index)),
+                        replicaOrder.andThen(route.targetFunction()),
                         (worker, partitions) -> pullFromWorker(workspace, worker, route.method(), request, partitions))
                 .limitConcurrency(getCallLimit(workspace, kind))
-                .limitHedging(() -> !hasSeenSortingSource(workspace))
+                .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
                 .reportStragglersTo(node.catalogClient()::reportStraggler)
                 .streamReplies(
                         request.partitions(),
@@ -132,11 +137,8 @@ final class RowExchange {
                 remaining = remaining.subList(count, remaining.size());
             } else if (node.catalogClient().isSlow(worker)
                     && remaining.stream()
-                            .noneMatch(index -> workspace
-                                            .getInput()
-                                            .orderReplicas(node, index)
-                                            .indexOf(worker)
-                                    == 0)) {
+                            .map(workspace.getOwners().loadReplicaOrder(request.job()))
+                            .noneMatch(replicas -> replicas.indexOf(worker) == 0)) {
                 throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");
             } else {
                 getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();

@@ -28,6 +28,7 @@ final class SampleReplies {
             int levelCount,
             List<Integer> partitions,
             int[] treeNodeIds) {
+        workspace.getPartitions().preloadSamples(job, levelCount, partitions);
         int dimension = workspace.getInput().dimension();
         List<SelectedSample> samples = new ArrayList<>();
         int rowCount = 0;

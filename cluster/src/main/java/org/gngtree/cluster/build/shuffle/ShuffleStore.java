@@ -9,12 +9,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.build.workspace.PartitionRows;
 import org.gngtree.cluster.build.workspace.PartitionState;
 import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.build.workspace.Workspace;
@@ -26,9 +29,11 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.InputChecksum;
+import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shuffle.ShardMap;
 import org.gngtree.core.shuffle.SortedRows;
 import org.gngtree.core.tree.AssignedRows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scratch files of one build on one worker.
@@ -43,55 +48,34 @@ final class ShuffleStore implements Workspace.StageState {
     private final NodeContext node;
     private final BlobStore store;
     private final Workspace workspace;
+    private final RowBlockPool blockPool;
 
     /** The run of each planned partition. Guarded by this store. */
     private final Map<Integer, Run> runs = new HashMap<>();
 
     private final Memoizer<Run, StoredRun> storedRuns = new Memoizer<>();
 
-    private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
+    private final Queue<SegmentFile> files = new ConcurrentLinkedQueue<>();
+    private volatile boolean isDiscarded;
 
     ShuffleStore(NodeContext node, BlobStore store, Workspace workspace) {
         this.node = node;
         this.store = store;
         this.workspace = workspace;
+        this.blockPool = new RowBlockPool(workspace.getInput().dimension());
     }
 
-    /** Plans runs of about a shard's size for those of {@code partitions} that have none. */
-    void planRuns(List<Integer> partitions) {
-        planRuns(partitions, node.settings().maxSubtreeBytes());
-    }
-
-    /** Divides the unplanned partitions among new runs in turns, so that neighbours sort in parallel. */
-    private synchronized void planRuns(List<Integer> partitions, long maxRunBytes) {
-        List<Integer> unplanned =
-                partitions.stream().filter(index -> !runs.containsKey(index)).toList();
-        if (unplanned.isEmpty()) {
-            return;
-        }
-        int maxRowCount = unplanned.stream()
-                .mapToInt(index ->
-                        workspace.getPartitions().getState(index).getPartition().rowCount())
-                .max()
-                .orElseThrow();
-        long maxMemberCount = Math.max(
-                1, maxRunBytes / ((long) maxRowCount * workspace.getInput().dimension() * Float.BYTES));
-        int runCount = Math.clamp(
-                node.getTaskSlotCount(), (int) Math.ceilDiv(unplanned.size(), maxMemberCount), unplanned.size());
-        for (int first = 0; first < runCount; first++) {
-            Run run = new Run(IntStream.iterate(first, index -> index < unplanned.size(), index -> index + runCount)
-                    .mapToObj(unplanned::get)
-                    .toList());
-            run.partitions().forEach(index -> runs.put(index, run));
-        }
+    /** Plans one run for those of {@code partitions} that have none. */
+    synchronized void planRun(List<Integer> partitions) {
+        Run run = new Run(
+                partitions.stream().filter(index -> !runs.containsKey(index)).toList());
+        run.partitions().forEach(index -> runs.put(index, run));
     }
 
     /** Sorts the run of a planned partition unless that is done, and returns the partition's checksums. */
     InputChecksum sortPartition(BuildJob job, int levelCount, int partitionIndex) {
         Run run = getRun(partitionIndex);
-        return Tasks.joinUnwrapped(startRun(job, levelCount, run))
-                .checksums()
-                .get(run.partitions().indexOf(partitionIndex));
+        return Tasks.joinUnwrapped(startRun(job, levelCount, run)).checksums().get(run.getMemberIndex(partitionIndex));
     }
 
     /**
@@ -99,8 +83,6 @@ final class ShuffleStore implements Workspace.StageState {
      * partitions}. It ends with the segment that exceeds the transfer size. A count of 0 tells the caller that this worker is still sorting, and has not stalled.
      */
     ByteBuffer readShard(BuildJob job, int levelCount, List<Integer> partitions, int shard) {
-        // Partitions without a run come from a failed worker. Sorting each alone leaves memory for the shards.
-        planRuns(partitions, 0);
         List<Run> requestedRuns = partitions.stream().map(this::getRun).toList();
         List<CompletableFuture<StoredRun>> futures = requestedRuns.stream()
                 .map(run -> startRun(job, levelCount, run))
@@ -116,11 +98,13 @@ final class ShuffleStore implements Workspace.StageState {
                         && count < partitions.size()
                         && (count == 0 || size < node.settings().transferBytes());
                 count++) {
-            List<Integer> members = requestedRuns.get(count).partitions();
+            Run run = requestedRuns.get(count);
             SegmentFile.Location location = Tasks.joinUnwrapped(futures.get(count))
                     .segments()
-                    .getLocation(
-                            SortedRows.getSegmentIndex(shard, members.indexOf(partitions.get(count)), members.size()));
+                    .getLocation(SortedRows.getSegmentIndex(
+                            shard,
+                            run.getMemberIndex(partitions.get(count)),
+                            run.partitions().size()));
             locationsByRun
                     .computeIfAbsent(requestedRuns.get(count), key -> new ArrayList<>())
                     .add(location);
@@ -131,7 +115,7 @@ final class ShuffleStore implements Workspace.StageState {
         return node.rpc().produceBulkReply(() -> readSegments(locationsByRun, partitionCount, replySize));
     }
 
-    /** Reads {@code partitions} into memory, and passes them to {@code action} with the checksums of each. */
+    /** Reads {@code partitions} into memory, and passes them to {@code action} with the checksums of each. The rows are valid only during that call. */
     <T> T useSortedRows(
             BuildJob job,
             int levelCount,
@@ -141,23 +125,31 @@ final class ShuffleStore implements Workspace.StageState {
                 partitions.stream().map(workspace.getPartitions()::getState).toList();
         ShardMap shardMap = workspace.getValues().getShardMap(job);
         return TaskSlots.runInSlot(node, MemoryPool.SORTS, () -> {
-            List<int[]> treeNodeIds = states.stream()
-                    .map(state -> state.getTreeNodeIds(job, levelCount))
+            List<RowBlock> pooledBlocks = new ArrayList<>();
+            List<PartitionRows.LoadedRows> loaded = states.stream()
+                    .map(state -> state.getRows().loadRows(rowCount -> {
+                        pooledBlocks.add(blockPool.acquireBlock(rowCount));
+                        return pooledBlocks.getLast();
+                    }))
                     .toList();
-            List<PartitionState.LoadedRows> loaded =
-                    states.stream().map(PartitionState::loadRows).toList();
             List<AssignedRows> blocks = IntStream.range(0, states.size())
-                    .mapToObj(index -> new AssignedRows(loaded.get(index).rows(), treeNodeIds.get(index)))
+                    .mapToObj(index -> states.get(index)
+                            .assignLoadedRows(job, levelCount, loaded.get(index).rows()))
                     .toList();
-            return action.apply(
+            T result = action.apply(
                     node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> new SortedRows(blocks, shardMap)),
-                    loaded.stream().map(PartitionState.LoadedRows::checksum).toList());
+                    loaded.stream().map(PartitionRows.LoadedRows::checksum).toList());
+            pooledBlocks.forEach(blockPool::releaseBlock);
+            return result;
         });
     }
 
     @Override
     public void discardState() {
-        files.forEach(file -> Tasks.tryAction("Deleting a scratch file", file::close));
+        isDiscarded = true;
+        for (SegmentFile file; (file = files.poll()) != null; ) {
+            Tasks.tryAction("Deleting a scratch file", file::close);
+        }
     }
 
     /** Gives each partition of a run that failed a run of its own, so that a damaged chunk affects no other. */
@@ -166,7 +158,8 @@ final class ShuffleStore implements Workspace.StageState {
     }
 
     private synchronized Run getRun(int partitionIndex) {
-        return Objects.requireNonNull(runs.get(partitionIndex));
+        // A partition without a run comes from a failed worker. Sorting it alone leaves memory for the shards.
+        return runs.computeIfAbsent(partitionIndex, index -> new Run(List.of(index)));
     }
 
     private CompletableFuture<StoredRun> startRun(BuildJob job, int levelCount, Run run) {
@@ -194,7 +187,7 @@ final class ShuffleStore implements Workspace.StageState {
         int dimension = workspace.getInput().dimension();
         // The segments of resident partitions take over the memory that was reserved for their rows.
         SegmentFile file = new SegmentFile(
-                states.stream().allMatch(PartitionState::isResident)
+                states.stream().allMatch(state -> state.getRows().isResident())
                         ? new ScratchSpace.OnHeap(
                                 node.scheduler(), BuildSizing.estimateEncodedBytes(rowCount, dimension))
                         : new ScratchSpace.OnDisk(node.scheduler(), store, rowCount * dimension * Float.BYTES));
@@ -202,6 +195,10 @@ final class ShuffleStore implements Workspace.StageState {
             SegmentFile.Index index =
                     file.appendSegments(Scheduler.WorkClass.BACKGROUND, rows.getSegmentCount(), rows::encodeSegment);
             files.add(file);
+            if (isDiscarded) {
+                // A sort outlives the request that started it, and so can outlive the workspace.
+                discardState();
+            }
             states.forEach(PartitionState::clearCaches);
             return index;
         } catch (RuntimeException error) {
@@ -226,7 +223,30 @@ final class ShuffleStore implements Workspace.StageState {
         });
     }
 
-    private record Run(List<Integer> partitions) {}
+    /** Partitions that are sorted together. No lookup visits them all, because there can be thousands of small ones. */
+    private record Run(List<Integer> partitions, Map<Integer, Integer> memberIndexes) {
+        Run(List<Integer> partitions) {
+            this(
+                    partitions,
+                    IntStream.range(0, partitions.size())
+                            .boxed()
+                            .collect(Collectors.toMap(partitions::get, index -> index)));
+        }
+
+        int getMemberIndex(int partitionIndex) {
+            return Objects.requireNonNull(memberIndexes.get(partitionIndex));
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Run run && partitions.equals(run.partitions);
+        }
+
+        @Override
+        public int hashCode() {
+            return partitions.getFirst();
+        }
+    }
 
     private record StoredRun(SegmentFile.Index segments, List<InputChecksum> checksums) {}
 }

@@ -2,11 +2,11 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionTask;
 import org.gngtree.cluster.build.workspace.SharedValues;
 import org.gngtree.cluster.build.workspace.Workspace;
+import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.storage.InputChecksum;
@@ -42,16 +42,29 @@ final class SortTask implements PartitionTask<SortTask.Arguments, InputChecksum>
     }
 
     @Override
+    public boolean allowsDelegation() {
+        return true;
+    }
+
+    @Override
     public void fetchValues(SharedValues values, BuildJob job, Arguments arguments) {
         values.getLevels(job, arguments.levelCount);
         values.getShardMap(job);
     }
 
     @Override
-    public IntFunction<InputChecksum> prepareTask(
-            Workspace workspace, BuildJob job, Arguments arguments, List<Integer> partitions) {
-        exchange.getStore(workspace).planRuns(partitions);
-        return index -> planSelector.apply(workspace).distributePartition(workspace, job, arguments, index);
+    public Function<List<Integer>, InputChecksum> prepareTask(Workspace workspace, BuildJob job, Arguments arguments) {
+        return batch -> {
+            exchange.getStore(workspace).planRun(batch);
+            return batch.stream()
+                    .map(index -> planSelector.apply(workspace).distributePartition(workspace, job, arguments, index))
+                    .reduce(InputChecksum.EMPTY, this::mergeResults);
+        };
+    }
+
+    @Override
+    public long getMaxBatchBytes(ClusterSettings settings) {
+        return settings.maxSubtreeBytes();
     }
 
     @Override

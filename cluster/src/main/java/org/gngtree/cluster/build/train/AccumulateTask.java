@@ -1,11 +1,12 @@
 package org.gngtree.cluster.build.train;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionTask;
 import org.gngtree.cluster.build.workspace.SharedValues;
@@ -53,31 +54,52 @@ final class AccumulateTask implements PartitionTask<AccumulateTask.Round, List<R
     }
 
     @Override
+    public boolean allowsDelegation() {
+        return false;
+    }
+
+    @Override
     public void fetchValues(SharedValues values, BuildJob job, Round round) {
         values.getLevels(job, round.levelCount);
         values.getOpenNodes(job, round.levelCount);
     }
 
     @Override
-    public IntFunction<List<RoundStatistics>> prepareTask(
-            Workspace workspace, BuildJob job, Round round, List<Integer> partitions) {
+    public Function<List<Integer>, List<RoundStatistics>> prepareTask(Workspace workspace, BuildJob job, Round round) {
         List<GngState> states = round.states.stream().map(GngState::fromBytes).toList();
-        RowBlock noRows = new RowBlock(workspace.getInput().dimension(), 0);
+        int dimension = workspace.getInput().dimension();
+        RowBlock noRows = new RowBlock(dimension, 0);
         Function<Map<Integer, RowBlock>, List<RoundStatistics>> accumulator = piece -> scheduler.runWork(
                 Scheduler.WorkClass.BACKGROUND,
                 () -> IntStream.range(0, states.size())
                         .mapToObj(index ->
                                 states.get(index).accumulate(piece.getOrDefault(round.treeNodeIds[index], noRows)))
                         .toList());
-        return partitionIndex -> workspace
-                .getPartitions()
-                .getState(partitionIndex)
-                .getSamples()
-                .selectRows(job, round.levelCount, round.treeNodeIds)
-                .pieces()
-                .map(accumulator)
-                .reduce(this::mergeResults)
-                .orElseGet(() -> accumulator.apply(Map.of()));
+        return batch -> {
+            Stream<Map<Integer, RowBlock>> pieces = batch.stream()
+                    .map(workspace.getPartitions()::getState)
+                    .flatMap(state -> state.getSamples()
+                            .selectRows(job, round.levelCount, round.treeNodeIds)
+                            .pieces());
+            return batch.size() > 1
+                    ? accumulator.apply(concatenatePieces(pieces, round.treeNodeIds, dimension))
+                    : pieces.map(accumulator).reduce(this::mergeResults).orElseGet(() -> accumulator.apply(Map.of()));
+        };
+    }
+
+    private static Map<Integer, RowBlock> concatenatePieces(
+            Stream<Map<Integer, RowBlock>> pieces, int[] treeNodeIds, int dimension) {
+        Map<Integer, RowBlock> blocks = new HashMap<>();
+        for (int treeNodeId : treeNodeIds) {
+            blocks.put(treeNodeId, new RowBlock(dimension, 0));
+        }
+        pieces.forEach(piece -> piece.forEach((treeNodeId, rows) -> {
+            RowBlock block = blocks.get(treeNodeId);
+            if (block != null) {
+                block.addRows(rows);
+            }
+        }));
+        return blocks;
     }
 
     @Override

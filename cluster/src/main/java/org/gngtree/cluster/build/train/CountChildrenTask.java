@@ -1,7 +1,8 @@
 package org.gngtree.cluster.build.train;
 
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.PartitionCache;
 import org.gngtree.cluster.build.workspace.PartitionState;
@@ -13,9 +14,11 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.tree.ChildStatistics;
 import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.OpenNodeForecast;
+import org.gngtree.core.tree.SampleSelectors;
 
-/** Assigns the rows through as many levels as its argument says, and counts the children of the last one. */
-final class CountChildrenTask implements PartitionTask<Integer, ChildStatistics> {
+/** Assigns the rows through as many levels as its arguments say, and counts the children of the last one. */
+final class CountChildrenTask implements PartitionTask<CountChildrenTask.Arguments, ChildStatistics> {
     private final Scheduler scheduler;
 
     CountChildrenTask(Scheduler scheduler) {
@@ -33,8 +36,8 @@ final class CountChildrenTask implements PartitionTask<Integer, ChildStatistics>
     }
 
     @Override
-    public Codec<Integer> getArgumentCodec() {
-        return Codec.createCbor(Integer.class);
+    public Codec<Arguments> getArgumentCodec() {
+        return Codec.createCbor(Arguments.class);
     }
 
     @Override
@@ -43,22 +46,34 @@ final class CountChildrenTask implements PartitionTask<Integer, ChildStatistics>
     }
 
     @Override
-    public void fetchValues(SharedValues values, BuildJob job, Integer levelCount) {
-        values.getLevels(job, levelCount);
-        values.getOpenNodes(job, levelCount - 1);
+    public boolean allowsDelegation() {
+        return true;
     }
 
     @Override
-    public IntFunction<ChildStatistics> prepareTask(
-            Workspace workspace, BuildJob job, Integer levelCount, List<Integer> partitions) {
-        Level level = workspace.getValues().getLevels(job, levelCount).getLast();
+    public void fetchValues(SharedValues values, BuildJob job, Arguments arguments) {
+        values.getLevels(job, arguments.levelCount);
+        values.getOpenNodes(job, arguments.levelCount - 1);
+    }
+
+    @Override
+    public Function<List<Integer>, ChildStatistics> prepareTask(
+            Workspace workspace, BuildJob job, Arguments arguments) {
+        Level level = workspace.getValues().getLevels(job, arguments.levelCount).getLast();
         PartitionCache cache = workspace.getPartitions();
-        return index -> {
-            PartitionState state = cache.getState(index);
-            int[] treeNodeIds = state.getTreeNodeIds(job, levelCount, cache.getCandidateSelectors(job, levelCount));
+        SampleSelectors retention = cache.selectRetainedRows(job, arguments.levelCount, arguments.forecast);
+        return batch -> {
+            List<PartitionState> states = batch.stream().map(cache::getState).toList();
+            List<int[]> treeNodeIds = states.stream()
+                    .map(state -> state.getTreeNodeIds(job, arguments.levelCount, retention))
+                    .toList();
             return scheduler.runWork(
                     Scheduler.WorkClass.BACKGROUND,
-                    () -> level.countChildren(state.getPartition().getFirstId(), treeNodeIds));
+                    () -> IntStream.range(0, states.size())
+                            .mapToObj(index -> level.countChildren(
+                                    states.get(index).getPartition().getFirstId(), treeNodeIds.get(index)))
+                            .reduce(this::mergeResults)
+                            .orElseThrow());
         };
     }
 
@@ -66,4 +81,7 @@ final class CountChildrenTask implements PartitionTask<Integer, ChildStatistics>
     public ChildStatistics mergeResults(ChildStatistics first, ChildStatistics second) {
         return first.merge(second);
     }
+
+    /** {@code forecast} concerns the children of the last of {@code levelCount} levels. */
+    record Arguments(int levelCount, OpenNodeForecast forecast) {}
 }

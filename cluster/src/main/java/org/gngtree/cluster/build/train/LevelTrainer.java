@@ -14,17 +14,20 @@ import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.runtime.MemoryPool;
-import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.tree.ChildStatistics;
 import org.gngtree.core.tree.Level;
+import org.gngtree.core.tree.OpenNodeForecast;
 import org.gngtree.core.tree.UpperTree;
 
 /** Adds a level to the upper tree: trains each open tree node with a {@link TrainingPlan}, and counts their children. */
 public final class LevelTrainer {
+    /** With more workers, one trainer's calls to all of them take longer than the root's rounds. See journal/pass-balancing.md. */
+    private static final int MAX_ROOT_SOURCE_COUNT = 512;
+
     private final NodeContext node;
     private final TrainingPlan statisticsExchange;
     private final TrainingPlan sampleGathering;
-    private final ReduceTree<Integer, ChildStatistics> childCounter;
+    private final ReduceTree<CountChildrenTask.Arguments, ChildStatistics> childCounter;
 
     public LevelTrainer(NodeContext node, Workspaces workspaces, Shuffle shuffle, BuildRecorder recorder) {
         this.node = node;
@@ -35,20 +38,27 @@ public final class LevelTrainer {
 
     /** Returns {@code tree} with its open nodes split. */
     UpperTree addLevel(Workspace workspace, BuildJob job, UpperTree tree, Runnable checkActive) {
-        workspace.getValues().publishTree(tree);
-        Map<Integer, Splitter> splitters = new TreeMap<>();
+        workspace.getValues().broadcastOpenNodes(job, tree);
+        Map<Integer, TrainedNode> trainedNodes = new TreeMap<>();
         for (TrainingPlan plan : List.of(statisticsExchange, sampleGathering)) {
             List<Integer> treeNodeIds = Arrays.stream(tree.getOpenNodeIds())
                     .filter(treeNodeId ->
                             selectPlan(workspace, tree, treeNodeId).equals(plan))
                     .boxed()
                     .toList();
-            splitters.putAll(plan.trainNodes(workspace, job, tree, treeNodeIds, checkActive));
+            trainedNodes.putAll(plan.trainNodes(workspace, job, tree, treeNodeIds, checkActive));
         }
         int levelCount = tree.getLevels().size();
-        Level level = tree.createLevel(List.copyOf(splitters.values()));
-        workspace.getValues().publishLevel(levelCount, level);
-        return tree.grow(level, childCounter.reduceAll(workspace, job, levelCount + 1));
+        Level level = tree.createLevel(
+                trainedNodes.values().stream().map(TrainedNode::splitter).toList());
+        workspace.getValues().broadcastLevel(job, levelCount, level);
+        OpenNodeForecast forecast = OpenNodeForecast.fromSamples(
+                tree,
+                trainedNodes.values().stream().map(TrainedNode::sampleCounts).toList(),
+                workspace.getInput().subtreeRowLimit());
+        return tree.grow(
+                level,
+                childCounter.reduceAll(workspace, job, new CountChildrenTask.Arguments(levelCount + 1, forecast)));
     }
 
     private TrainingPlan selectPlan(Workspace workspace, UpperTree tree, int treeNodeId) {
@@ -59,7 +69,11 @@ public final class LevelTrainer {
         }
         return switch (Objects.requireNonNullElse(
                 workspace.getInput().plan().training(), ExecutionPlan.Training.AUTOMATIC)) {
-            case AUTOMATIC -> treeNodeId == UpperTree.ROOT_NODE_ID ? statisticsExchange : sampleGathering;
+            case AUTOMATIC ->
+                treeNodeId == UpperTree.ROOT_NODE_ID
+                                && node.peers().listAvailableWorkers().size() > MAX_ROOT_SOURCE_COUNT
+                        ? statisticsExchange
+                        : sampleGathering;
             case EXCHANGE_STATISTICS -> statisticsExchange;
             case GATHER_SAMPLE -> sampleGathering;
         };

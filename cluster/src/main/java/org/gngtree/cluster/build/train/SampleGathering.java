@@ -31,8 +31,12 @@ import org.gngtree.core.tree.UpperTree;
 
 /** {@link ExecutionPlan.Training#GATHER_SAMPLE}: one worker per tree node fetches the sample of all rounds. */
 final class SampleGathering implements TrainingPlan {
-    private static final RpcMethod<TrainRequest, byte[][]> TRAIN = RpcMethod.define(
-            "build.train", RpcMethod.Purpose.TRAINING, RpcMethod.LONG_TIMEOUT, TrainRequest.class, byte[][].class);
+    private static final RpcMethod<TrainRequest, TrainedNode.Encoded[]> TRAIN = RpcMethod.define(
+            "build.train",
+            RpcMethod.Purpose.TRAINING,
+            RpcMethod.LONG_TIMEOUT,
+            TrainRequest.class,
+            TrainedNode.Encoded[].class);
     private static final int SPARE_DEVIATION_COUNT = 5;
 
     private final NodeContext node;
@@ -48,25 +52,28 @@ final class SampleGathering implements TrainingPlan {
     }
 
     @Override
-    public Map<Integer, Splitter> trainNodes(
+    public Map<Integer, TrainedNode> trainNodes(
             Workspace workspace, BuildJob job, UpperTree tree, List<Integer> treeNodeIds, Runnable checkActive) {
         List<int[]> groups = groupNodes(tree, treeNodeIds);
-        Map<Integer, Splitter> splitters = new TreeMap<>();
-        TaskDispatcher<byte[][]> dispatcher = new TaskDispatcher<>(
+        Map<Integer, TrainedNode> trainedNodes = new TreeMap<>();
+        TaskDispatcher<TrainedNode.Encoded[]> dispatcher = new TaskDispatcher<>(
                 node,
                 /* allowsStealing= */ true,
                 (worker, index) -> node.peers()
                         .callNode(
                                 worker,
                                 TRAIN,
-                                new TrainRequest(job, tree.getLevels().size(), groups.get(index))),
+                                new TrainRequest(
+                                        workspace.getOwners().attachMoves(job),
+                                        tree.getLevels().size(),
+                                        groups.get(index))),
                 (index, reply) -> {
                     for (int member = 0; member < reply.length; member++) {
-                        splitters.put(groups.get(index)[member], Splitter.fromBytes(reply[member]));
+                        trainedNodes.put(groups.get(index)[member], reply[member].decodeNode());
                     }
                 });
         dispatcher.runTasks(IntStream.range(0, groups.size()).boxed().toList(), checkActive);
-        return splitters;
+        return trainedNodes;
     }
 
     /** Forms about one group per worker, with samples of similar total size that fit a task's memory. */
@@ -107,7 +114,7 @@ final class SampleGathering implements TrainingPlan {
         return new RowBlock(input.dimension(), Math.toIntExact(Math.min(capacity, spec.rowCount())));
     }
 
-    private byte[][] trainLocally(Workspace workspace, TrainRequest request) {
+    private TrainedNode.Encoded[] trainLocally(Workspace workspace, TrainRequest request) {
         workspace.getValues().getLevels(request.job(), request.levelCount());
         OpenNodes openNodes = workspace.getValues().getOpenNodes(request.job(), request.levelCount());
         int[] treeNodeIds = request.treeNodeIds();
@@ -126,14 +133,14 @@ final class SampleGathering implements TrainingPlan {
             return node.tasks()
                     .mapParallel(indexes, node.scheduler().getCoreCount(), index -> {
                         NodeSpec spec = openNodes.findSpec(treeNodeIds[index]);
-                        return node.scheduler()
-                                .runWork(
-                                        Scheduler.WorkClass.BACKGROUND,
-                                        () -> GngState.train(
-                                                        workspace.getInput().parameters(), spec, samples.get(index))
-                                                .toBytes());
+                        RowBlock sample = samples.get(index);
+                        return node.scheduler().runWork(Scheduler.WorkClass.BACKGROUND, () -> {
+                            Splitter splitter =
+                                    GngState.train(workspace.getInput().parameters(), spec, sample);
+                            return TrainedNode.fromSample(splitter, sample).encodeNode();
+                        });
                     })
-                    .toArray(byte[][]::new);
+                    .toArray(TrainedNode.Encoded[]::new);
         });
     }
 

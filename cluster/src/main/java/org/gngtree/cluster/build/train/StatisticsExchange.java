@@ -15,7 +15,6 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.core.gng.GngState;
 import org.gngtree.core.gng.RoundStatistics;
-import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.tree.UpperTree;
 
 /** {@link ExecutionPlan.Training#EXCHANGE_STATISTICS}: every partition accumulates in place, and a reduce tree merges each round. */
@@ -30,31 +29,31 @@ final class StatisticsExchange implements TrainingPlan {
     }
 
     @Override
-    public Map<Integer, Splitter> trainNodes(
+    public Map<Integer, TrainedNode> trainNodes(
             Workspace workspace, BuildJob job, UpperTree tree, List<Integer> treeNodeIds, Runnable checkActive) {
-        Map<Integer, Splitter> splitters = new TreeMap<>();
+        Map<Integer, TrainedNode> trainedNodes = new TreeMap<>();
         treeNodeIds.stream()
                 .gather(Gatherers.windowFixed(MAX_EXCHANGED_COORDINATE_COUNT / tree.getDimension()))
                 .toList()
-                .forEach(group -> splitters.putAll(exchangeStatistics(workspace, job, tree, group, checkActive)));
-        return splitters;
+                .forEach(group -> trainedNodes.putAll(exchangeStatistics(workspace, job, tree, group, checkActive)));
+        return trainedNodes;
     }
 
-    private Map<Integer, Splitter> exchangeStatistics(
+    private Map<Integer, TrainedNode> exchangeStatistics(
             Workspace workspace, BuildJob job, UpperTree tree, List<Integer> treeNodeIds, Runnable checkActive) {
-        Map<Integer, Splitter> splitters = new TreeMap<>();
+        Map<Integer, TrainedNode> trainedNodes = new TreeMap<>();
         SortedMap<Integer, GngState> states = new TreeMap<>();
         treeNodeIds.forEach(treeNodeId -> states.put(
                 treeNodeId, GngState.start(tree.getParameters(), tree.getSpec(treeNodeId), tree.getDimension())));
         while (true) {
             states.forEach((treeNodeId, state) -> {
                 if (state.isFinished()) {
-                    splitters.put(treeNodeId, state.toSplitter());
+                    trainedNodes.put(treeNodeId, TrainedNode.createWithoutSample(state.toSplitter()));
                 }
             });
-            states.keySet().removeAll(splitters.keySet());
+            states.keySet().removeAll(trainedNodes.keySet());
             if (states.isEmpty()) {
-                return splitters;
+                return trainedNodes;
             }
             checkActive.run();
             AccumulateTask.Round round = new AccumulateTask.Round(

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import org.gngtree.cluster.build.workspace.BuildJob;
 import org.gngtree.cluster.build.workspace.Workspace;
-import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.tree.UpperTree;
 
 /**
@@ -12,7 +11,7 @@ import org.gngtree.core.tree.UpperTree;
  * integers that do not depend on how the rows are grouped.
  */
 interface TrainingPlan {
-    /** Returns the splitter of each of {@code treeNodeIds}. The shared values of {@code tree} must be published. */
-    Map<Integer, Splitter> trainNodes(
+    /** Returns the result for each of {@code treeNodeIds}. The shared values of {@code tree} must be published. */
+    Map<Integer, TrainedNode> trainNodes(
             Workspace workspace, BuildJob job, UpperTree tree, List<Integer> treeNodeIds, Runnable checkActive);
 }

@@ -42,10 +42,13 @@ public record BuildInput(
 
     /** Returns the workers that can scan a partition. All nodes prefer the same one, which holds the cached state. */
     public List<String> orderReplicas(NodeContext node, int partitionIndex) {
-        Partition partition = partitions.get(partitionIndex);
-        List<String> replicas = new ArrayList<>(
-                node.getCatalog().requireBlob(partition.chunk().blobName()).replicas());
-        Collections.rotate(replicas, -partition.replicaOffset());
+        return orderReplicas(
+                node, partitionIndex, partitions.get(partitionIndex).getReplicas(node.getCatalog()));
+    }
+
+    List<String> orderReplicas(NodeContext node, int partitionIndex, List<String> chunkReplicas) {
+        List<String> replicas = new ArrayList<>(chunkReplicas);
+        Collections.rotate(replicas, -partitions.get(partitionIndex).replicaOffset());
         if (Hashes.combine(0, partitionIndex) < 0 && !replicas.isEmpty()) {
             // Spreads the partitions of a failed worker over all its peers.
             Collections.reverse(replicas.subList(1, replicas.size()));

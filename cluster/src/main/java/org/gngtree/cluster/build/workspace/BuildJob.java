@@ -1,7 +1,9 @@
 package org.gngtree.cluster.build.workspace;
 
 import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.rpc.TrafficMeter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part that every build request has in common.
@@ -9,11 +11,29 @@ import org.gngtree.cluster.rpc.TrafficMeter;
  * @param revision a catalog revision at which the build has started
  * @param repair whether the request rebuilds a lost shard of a committed build
  * @param sender the node that sent the request, which holds every shared value that the request needs
+ * @param movesId identifies the list of moved partitions, or is null if there are none; see {@link PartitionOwners}
  */
-public record BuildJob(BuildKey key, long revision, boolean repair, String sender) {
-    public BuildJob forwardFrom(String node) {
-        return new BuildJob(key, revision, repair, node);
+public record BuildJob(
+        BuildKey key,
+        long revision,
+        boolean repair,
+        String sender,
+        @Nullable MovesId movesId) {
+    /** Creates the job of {@code buildId} as the leader {@code sender} starts or resumes it. */
+    public static BuildJob fromCatalog(Catalog catalog, long buildId, boolean repair, String sender) {
+        return new BuildJob(catalog.getBuildKey(buildId), catalog.revision(), repair, sender, null);
     }
+
+    public BuildJob forwardFrom(String node) {
+        return new BuildJob(key, revision, repair, node, movesId);
+    }
+
+    BuildJob withMovesId(@Nullable MovesId newMovesId) {
+        return new BuildJob(key, revision, repair, sender, newMovesId);
+    }
+
+    /** Names a shared value that is fetched from {@code leader}, because a node can forward a job without having needed the value. */
+    public record MovesId(String leader, String valueName) {}
 
     /** A request of a build. */
     public interface Request extends TrafficMeter.Metered {

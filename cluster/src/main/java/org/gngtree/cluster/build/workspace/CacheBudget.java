@@ -6,11 +6,16 @@ import org.gngtree.cluster.runtime.MemoryPool;
 
 /** The part of {@link MemoryPool#BUILD_CACHE} that one build holds on this worker. Thread-safe. */
 final class CacheBudget implements AutoCloseable {
+    /** Retaining a row costs more than reading it again, but the next pass then reads none of the other rows. */
+    private static final double MAX_RETAINED_ROW_FRACTION = 0.35;
+
     private final int dimension;
     private final MemoryBudget.Reservation reservation;
 
     /** Leaves room for tree node ids and samples; 0 if no rows may be resident. */
     private final long maxBytesWithRows;
+
+    private final double maxRetainedRowFraction;
 
     private long reservedBytes;
     private boolean isClosed;
@@ -28,6 +33,15 @@ final class CacheBudget implements AutoCloseable {
         this.dimension = dimension;
         this.reservation = memory.openReservation(MemoryPool.BUILD_CACHE);
         this.maxBytesWithRows = allowsResidentRows ? memory.getFractionBytes(MemoryPool.RESIDENT_ROW_FRACTION) : 0;
+        this.maxRetainedRowFraction = Math.min(
+                MAX_RETAINED_ROW_FRACTION,
+                (double) memory.getFractionBytes(MemoryPool.RESIDENT_ROW_FRACTION)
+                        / BuildSizing.estimateRowBytes(shareRowCount, dimension));
+    }
+
+    /** Returns whether copies of {@code rowFraction} of this worker's rows fit, and cost less than another read of all rows. */
+    boolean shouldRetainRows(double rowFraction) {
+        return rowFraction <= maxRetainedRowFraction;
     }
 
     /** Tries to reserve memory for {@code rowCount} input rows until the build ends. */

@@ -2,6 +2,7 @@ package org.gngtree.cluster.build.workspace;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 
 /**
@@ -23,6 +24,10 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
             }
         }
         return partitions;
+    }
+
+    List<String> getReplicas(Catalog catalog) {
+        return catalog.requireBlob(chunk.blobName()).replicas();
     }
 
     public long getFirstId() {

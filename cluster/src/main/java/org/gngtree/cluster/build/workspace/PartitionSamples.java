@@ -4,15 +4,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.tree.AssignedRows;
 import org.gngtree.core.tree.SampleSelectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The training sample of one partition. It can be most of the partition, so it is cached only if its memory can be reserved first, and is
@@ -23,7 +20,6 @@ public final class PartitionSamples {
     private final PartitionState state;
     private final CacheSlot<LevelSample> slot;
     private final Memoizer<Integer, LevelSample> loads = new Memoizer<>();
-    private final AtomicReference<@Nullable SampleCandidates> candidates = new AtomicReference<>();
 
     PartitionSamples(PartitionCache cache, PartitionState state) {
         this.cache = cache;
@@ -38,14 +34,6 @@ public final class PartitionSamples {
                 .selectRows(openNodeIds);
     }
 
-    /** Takes over {@code newCandidates}, and frees the previous ones. */
-    void replaceCandidates(@Nullable SampleCandidates newCandidates) {
-        SampleCandidates previous = candidates.getAndSet(newCandidates);
-        if (previous != null) {
-            previous.close();
-        }
-    }
-
     /** Frees the sample of fewer than {@code levelCount} levels. */
     void clearBelow(int levelCount) {
         slot.clearBelow(levelCount);
@@ -56,33 +44,19 @@ public final class PartitionSamples {
         int[] treeNodeIds = state.getTreeNodeIds(job, levelCount);
         int[] rows = selectors.selectRows(state.getPartition().getFirstId(), treeNodeIds);
         long byteCount = BuildSizing.estimateRowBytes(rows.length, cache.input.dimension());
-        try (SampleCandidates kept = candidates.getAndSet(null)) {
-            Function<int[], RowBlock> reader = state::readSelectedRows;
-            if (kept != null && kept.includesSamples(selectors)) {
-                kept.transferBytes(byteCount);
-                reader = pieceRows -> takeRows(kept, pieceRows);
-            } else if (!cache.budget.tryReserveBytes(byteCount)) {
-                return openNodeIds -> selectUncachedRows(rows, treeNodeIds, openNodeIds);
-            }
-            List<Map<Integer, RowBlock>> pieces;
-            try {
-                pieces = streamPieces(rows, treeNodeIds, reader).toList();
-            } catch (RuntimeException error) {
-                cache.budget.releaseBytes(byteCount);
-                throw error;
-            }
-            LevelSample sample = openNodeIds -> selectCachedRows(pieces, openNodeIds);
-            slot.offerReservedEntry(new CacheSlot.Entry<>(levelCount, sample, byteCount));
-            return sample;
+        if (!cache.budget.tryReserveBytes(byteCount)) {
+            return openNodeIds -> selectUncachedRows(rows, treeNodeIds, openNodeIds);
         }
-    }
-
-    private RowBlock takeRows(SampleCandidates kept, int[] rows) {
-        RowBlock block = new RowBlock(cache.input.dimension(), rows.length);
-        for (int row : rows) {
-            kept.takeRow(state.getPartition().getFirstId() + row, block);
+        List<Map<Integer, RowBlock>> pieces;
+        try {
+            pieces = streamPieces(rows, treeNodeIds).toList();
+        } catch (RuntimeException error) {
+            cache.budget.releaseBytes(byteCount);
+            throw error;
         }
-        return block;
+        LevelSample sample = openNodeIds -> selectCachedRows(pieces, openNodeIds);
+        slot.offerReservedEntry(new CacheSlot.Entry<>(levelCount, sample, byteCount));
+        return sample;
     }
 
     private SelectedSample selectUncachedRows(int[] sampledRows, int[] treeNodeIds, int[] openNodeIds) {
@@ -91,22 +65,27 @@ public final class PartitionSamples {
         int[] rows = Arrays.stream(sampledRows)
                 .filter(row -> requested.get(treeNodeIds[row]))
                 .toArray();
-        return new SelectedSample(rows.length, streamPieces(rows, treeNodeIds, state::readSelectedRows));
+        return new SelectedSample(rows.length, streamPieces(rows, treeNodeIds));
     }
 
-    private Stream<Map<Integer, RowBlock>> streamPieces(
-            int[] rows, int[] treeNodeIds, Function<int[], RowBlock> reader) {
-        int[] rowNodeIds = Arrays.stream(rows).map(row -> treeNodeIds[row]).toArray();
-        int endNodeId = Arrays.stream(rowNodeIds).max().orElse(0) + 1;
+    private Stream<Map<Integer, RowBlock>> streamPieces(int[] rows, int[] treeNodeIds) {
         return IntStream.range(0, Math.ceilDiv(rows.length, cache.pieceRowCount))
                 .mapToObj(piece -> {
                     int start = piece * cache.pieceRowCount;
                     int end = Math.min(rows.length, start + cache.pieceRowCount);
-                    RowBlock block = reader.apply(Arrays.copyOfRange(rows, start, end));
-                    return new AssignedRows(block, Arrays.copyOfRange(rowNodeIds, start, end))
-                            .groupByNode(endNodeId)
-                            .copyGroups();
+                    return groupByNode(state.getRows().copyRows(Arrays.copyOfRange(rows, start, end)), treeNodeIds);
                 });
+    }
+
+    private Map<Integer, RowBlock> groupByNode(RowBlock block, int[] treeNodeIds) {
+        long firstId = state.getPartition().getFirstId();
+        int[] blockNodeIds = new int[block.getRowCount()];
+        int maxNodeId = 0;
+        for (int row = 0; row < blockNodeIds.length; row++) {
+            blockNodeIds[row] = treeNodeIds[(int) (block.getIds()[row] - firstId)];
+            maxNodeId = Math.max(maxNodeId, blockNodeIds[row]);
+        }
+        return new AssignedRows(block, blockNodeIds).groupByNode(maxNodeId + 1).copyGroups();
     }
 
     private static SelectedSample selectCachedRows(List<Map<Integer, RowBlock>> pieces, int[] openNodeIds) {

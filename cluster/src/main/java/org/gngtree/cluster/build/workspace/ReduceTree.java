@@ -2,13 +2,10 @@ package org.gngtree.cluster.build.workspace;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.cluster.membership.NodeContext;
@@ -16,7 +13,6 @@ import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link PartitionTask} on every partition and merges the results along a tree of workers, so that no node
@@ -26,60 +22,49 @@ public final class ReduceTree<A, R> {
     private static final int AGGREGATOR_CANDIDATE_COUNT = 2;
 
     private final NodeContext node;
-    private final BuildRecorder recorder;
+    private final PassRunner<A, R> passRunner;
     private final PartitionTask<A, R> task;
-    private final RpcMethod<Request, byte[]> method;
+    private final RpcMethod<Request, ReduceTotal.Reply> method;
 
     public ReduceTree(NodeContext node, Workspaces workspaces, BuildRecorder recorder, PartitionTask<A, R> task) {
         this.node = node;
-        this.recorder = recorder;
+        this.passRunner = new PassRunner<>(node, workspaces, recorder, task);
         this.task = task;
         this.method = RpcMethod.define(
                 "build.reduce." + task.getName(),
                 task.getPurpose(),
                 RpcMethod.LONG_TIMEOUT,
                 Request.class,
-                byte[].class);
+                ReduceTotal.Reply.class);
         workspaces.registerHandler(
                 method,
-                (workspace, request) -> task.getResultCodec().encoder().apply(handleRequest(workspace, request)));
+                (workspace, request) -> handleRequest(workspace, request).encodeReply());
     }
 
-    /** Returns the merged result of all partitions, of which there must be at least one. */
+    /** Returns the merged result of all partitions, of which there must be at least one, and records their new owners. */
     public R reduceAll(Workspace workspace, BuildJob job, A arguments) {
-        return reduceRemotely(
+        ReduceTotal<R> total = reduceRemotely(
                 workspace,
-                job,
+                workspace.getOwners().attachMoves(job),
                 task.getArgumentCodec().encoder().apply(arguments),
                 workspace.getInput().listPartitionIndexes(),
                 Integer.MAX_VALUE);
-    }
-
-    private R handleRequest(Workspace workspace, Request request) {
-        A arguments = task.getArgumentCodec().decoder().apply(request.arguments());
-        task.fetchValues(workspace.getValues(), request.job(), arguments);
-        if (request.height() > 0) {
-            BuildJob job = request.job().forwardFrom(node.getName());
-            return reduceRemotely(workspace, job, request.arguments(), request.partitions(), request.height());
-        }
-        IntFunction<R> function = task.prepareTask(workspace, request.job(), arguments, request.partitions());
-        Total total = new Total();
-        recorder.recordSpan(
-                request.getOwnerId(),
-                task.getName(),
-                () -> node.tasks()
-                        .mapParallel(
-                                request.partitions(),
-                                // A scan can keep most rows of its partition as a sample.
-                                node.getTaskSlotCount(),
-                                index -> total.addResult(function.apply(index))));
+        workspace.getOwners().recordMoves(total.getNewOwners());
         return total.getResult();
     }
 
-    private R reduceRemotely(
-            Workspace workspace, BuildJob job, byte[] arguments, List<Integer> partitions, int maxHeight) {
-        Function<Integer, List<String>> replicaFunction =
-                index -> workspace.getInput().orderReplicas(node, index);
+    private ReduceTotal<R> handleRequest(Workspace workspace, Request request) {
+        A arguments = task.getArgumentCodec().decoder().apply(request.arguments());
+        task.fetchValues(workspace.getValues(), request.job(), arguments);
+        return request.height() > 0
+                ? reduceRemotely(workspace, request.job(), request.arguments(), request.partitions(), request.height())
+                : passRunner.runPass(workspace, request.job(), request.arguments(), request.partitions());
+    }
+
+    private ReduceTotal<R> reduceRemotely(
+            Workspace workspace, BuildJob receivedJob, byte[] arguments, List<Integer> partitions, int maxHeight) {
+        Function<Integer, List<String>> replicaFunction = workspace.getOwners().loadReplicaOrder(receivedJob);
+        BuildJob job = receivedJob.forwardFrom(node.getName());
         SortedMap<String, List<Integer>> partitionsByWorker = new TreeMap<>();
         for (int index : partitions) {
             String worker = replicaFunction.apply(index).stream().findFirst().orElse(node.getName());
@@ -93,17 +78,15 @@ public final class ReduceTree<A, R> {
             groupSize *= fanOut;
         }
         int childHeight = height - 1;
-        BiFunction<String, List<Integer>, byte[]> call = (worker, indexes) ->
+        BiFunction<String, List<Integer>, ReduceTotal.Reply> call = (worker, indexes) ->
                 node.peers().callNode(worker, method, new Request(job, arguments, indexes, childHeight));
-        Total total = new Total();
-        Consumer<byte[]> sink =
-                reply -> total.addResult(task.getResultCodec().decoder().apply(reply));
+        ReduceTotal<R> total = new ReduceTotal<>(task);
         if (childHeight == 0) {
             new Scatter<>(node.scheduler(), HedgePolicy.BUILD, replicaFunction, call)
                     .reportStragglersTo(node.catalogClient()::reportStraggler)
-                    .streamReplies(partitions, sink);
+                    .streamReplies(partitions, total::addReply);
         } else {
-            Scatter<List<String>, byte[]> scatter = new Scatter<>(
+            Scatter<List<String>, ReduceTotal.Reply> scatter = new Scatter<>(
                     node.scheduler(),
                     HedgePolicy.FORWARDED_BUILD,
                     this::listAggregators,
@@ -113,9 +96,9 @@ public final class ReduceTree<A, R> {
                                     .flatMap(List::stream)
                                     .flatMap(member -> partitionsByWorker.getOrDefault(member, List.of()).stream())
                                     .toList()));
-            scatter.streamReplies(splitEvenly(workers, Math.ceilDiv(workers.size(), groupSize)), sink);
+            scatter.streamReplies(splitEvenly(workers, Math.ceilDiv(workers.size(), groupSize)), total::addReply);
         }
-        return total.getResult();
+        return total;
     }
 
     private List<String> listAggregators(List<String> group) {
@@ -125,7 +108,7 @@ public final class ReduceTree<A, R> {
                 .toList();
     }
 
-    private static List<List<String>> splitEvenly(List<String> workers, int groupCount) {
+    static List<List<String>> splitEvenly(List<String> workers, int groupCount) {
         return IntStream.range(0, groupCount)
                 .mapToObj(index ->
                         workers.subList(index * workers.size() / groupCount, (index + 1) * workers.size() / groupCount))
@@ -135,17 +118,4 @@ public final class ReduceTree<A, R> {
     /** With {@code height} 0 the receiver scans the partitions itself; otherwise it is the root of a subtree. */
     private record Request(BuildJob job, byte[] arguments, List<Integer> partitions, int height)
             implements BuildJob.Request {}
-
-    private final class Total {
-        private @Nullable R result;
-
-        synchronized boolean addResult(R added) {
-            result = result == null ? added : task.mergeResults(result, added);
-            return true;
-        }
-
-        synchronized R getResult() {
-            return Objects.requireNonNull(result);
-        }
-    }
 }

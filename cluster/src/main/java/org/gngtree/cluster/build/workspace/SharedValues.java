@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.workspace;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -18,16 +19,22 @@ import org.gngtree.core.tree.OpenNodes;
 import org.gngtree.core.tree.UpperTree;
 
 /**
- * The parts of one build's upper tree that workers need. Each is a pure function of the build, so its name identifies
- * it. A node that lacks one fetches it from the sender of its request, which turns a reduce tree into a broadcast tree.
+ * The parts of one build's upper tree and plan that workers need. A name always denotes the same value. A node that lacks one
+ * fetches it from the sender of its request, which turns a reduce tree into a broadcast tree.
  */
 public final class SharedValues {
     static final RpcMethod<PieceRequest, ByteBuffer> READ_PIECE =
             RpcMethod.defineBulk("build.value", RpcMethod.Purpose.TRAINING, PieceRequest.class);
 
+    private static final String LEVEL_PREFIX = "level-";
+    private static final String OPEN_NODES_PREFIX = "open-nodes-";
+    private static final String MOVES_PREFIX = "moves-";
     private static final String SHARD_MAP_NAME = "shard-map";
     private static final Codec<OpenNodes> OPEN_NODES_CODEC = Codec.createCbor(OpenNodes.class);
     private static final Codec<ShardMap> SHARD_MAP_CODEC = Codec.createCbor(ShardMap.class);
+    private static final Codec<PartitionOwners.Moves> MOVES_CODEC = Codec.createCbor(PartitionOwners.Moves.class);
+
+    final ValueBroadcast broadcast;
 
     private final NodeContext node;
     private final Memoizer<String, byte[]> encodedValues = new Memoizer<>();
@@ -35,20 +42,32 @@ public final class SharedValues {
 
     SharedValues(NodeContext node) {
         this.node = node;
+        this.broadcast = new ValueBroadcast(node, (name, value) -> encodedValues.getValue(name, () -> value));
     }
 
-    public void publishLevel(int index, Level level) {
-        encodedValues.getValue("level-" + index, level::toBytes);
+    /** Publishes {@code level}, and sends it to the workers in advance if that is faster. */
+    public void broadcastLevel(BuildJob job, int index, Level level) {
+        broadcast.pushValue(job, LEVEL_PREFIX + index, publishLevel(index, level));
     }
 
-    /** Publishes the levels of {@code tree} and the nodes that its next level splits. */
-    public void publishTree(UpperTree tree) {
+    /** Publishes {@code tree}, and sends its open nodes to the workers in advance if that is faster. */
+    public void broadcastOpenNodes(BuildJob job, UpperTree tree) {
+        broadcast.pushValue(job, OPEN_NODES_PREFIX + tree.getLevels().size(), publishTree(tree));
+    }
+
+    private byte[] publishLevel(int index, Level level) {
+        return encodedValues.getValue(LEVEL_PREFIX + index, level::toBytes);
+    }
+
+    /** Publishes the levels of {@code tree} and the nodes that its next level splits, and returns those encoded nodes. */
+    private byte[] publishTree(UpperTree tree) {
         List<Level> levels = tree.getLevels();
         for (int index = 0; index < levels.size(); index++) {
             publishLevel(index, levels.get(index));
         }
-        encodedValues.getValue(
-                "open-nodes-" + levels.size(), () -> OPEN_NODES_CODEC.encoder().apply(OpenNodes.fromTree(tree)));
+        return encodedValues.getValue(
+                OPEN_NODES_PREFIX + levels.size(),
+                () -> OPEN_NODES_CODEC.encoder().apply(OpenNodes.fromTree(tree)));
     }
 
     public void publishPlan(UpperTree tree, ShardPlan plan) {
@@ -56,14 +75,32 @@ public final class SharedValues {
         encodedValues.getValue(SHARD_MAP_NAME, () -> SHARD_MAP_CODEC.encoder().apply(ShardMap.fromPlan(tree, plan)));
     }
 
+    /** Returns the id of {@code moves}. It is random, because they depend on timing and on the leader. */
+    BuildJob.MovesId publishMoves(PartitionOwners.Moves moves) {
+        String name = MOVES_PREFIX + Long.toHexString(node.scheduler().getRandomLong());
+        encodedValues.getValue(name, () -> MOVES_CODEC.encoder().apply(moves));
+        return new BuildJob.MovesId(node.getName(), name);
+    }
+
+    PartitionOwners.Moves getMoves(BuildJob job) {
+        BuildJob.MovesId movesId = job.movesId();
+        return movesId == null
+                ? new PartitionOwners.Moves(Map.of())
+                : getValue(
+                        job.forwardFrom(movesId.leader()),
+                        movesId.valueName(),
+                        PartitionOwners.Moves.class,
+                        MOVES_CODEC.decoder());
+    }
+
     public List<Level> getLevels(BuildJob job, int levelCount) {
         return IntStream.range(0, levelCount)
-                .mapToObj(index -> getValue(job, "level-" + index, Level.class, Level::fromBytes))
+                .mapToObj(index -> getValue(job, LEVEL_PREFIX + index, Level.class, Level::fromBytes))
                 .toList();
     }
 
     public OpenNodes getOpenNodes(BuildJob job, int levelCount) {
-        return getValue(job, "open-nodes-" + levelCount, OpenNodes.class, OPEN_NODES_CODEC.decoder());
+        return getValue(job, OPEN_NODES_PREFIX + levelCount, OpenNodes.class, OPEN_NODES_CODEC.decoder());
     }
 
     public ShardMap getShardMap(BuildJob job) {

@@ -11,12 +11,18 @@ public final class Workspace {
     private final BuildInput input;
     private final SharedValues values;
     private final PartitionCache partitions;
+    private final PartitionOwners owners;
     private final Map<Class<?>, StageState> stageStates = new LinkedHashMap<>();
 
     Workspace(NodeContext node, BlobStore store, BuildInput input) {
         this.input = input;
         this.values = new SharedValues(node);
         this.partitions = new PartitionCache(node, store, input, values);
+        this.owners = new PartitionOwners(node, input, values);
+    }
+
+    public PartitionOwners getOwners() {
+        return owners;
     }
 
     public BuildInput getInput() {

@@ -32,6 +32,9 @@ public final class Workspaces {
         registerHandler(
                 SharedValues.READ_PIECE,
                 (workspace, request) -> workspace.getValues().readPiece(request));
+        registerHandler(
+                ValueBroadcast.PUSH_PIECE,
+                (workspace, piece) -> workspace.getValues().broadcast.receivePiece(piece));
     }
 
     /** Has {@code listener}, which must not block, called whenever this node starts to work on a running build. */

@@ -1,15 +1,21 @@
 package org.gngtree.cluster.query.cache;
 
+import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rows.RowServices;
+import org.gngtree.cluster.runtime.Backoff;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.ManifestCache;
 import org.gngtree.core.cells.CellFileWriter;
+import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
 
@@ -18,7 +24,11 @@ import org.gngtree.core.shard.ShardSummary;
  * from the index. Neither needs the network. Boxes scan the codes meanwhile. Thread-safe.
  */
 public final class CellFileRefiller {
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+
+    private final NodeContext node;
     private final BlobStore store;
+    private final ManifestCache manifests;
     private final ShardCache shards;
     private final ShardRoles roles;
     private final RowServices rows;
@@ -26,23 +36,39 @@ public final class CellFileRefiller {
     /** The index files whose codes test a box as well as decoded cells would. */
     private final Set<String> unrotatedNames = ConcurrentHashMap.newKeySet();
 
-    public CellFileRefiller(BlobStore store, ShardCache shards, ShardRoles roles, RowServices rows) {
-        this.rows = rows;
+    /** A success keeps the entry of its index file, because a failing disk can accept a file and then fail its reads. */
+    private final Map<String, Backoff> backoffsByName = new ConcurrentHashMap<>();
+
+    public CellFileRefiller(
+            NodeContext node,
+            BlobStore store,
+            ManifestCache manifests,
+            ShardCache shards,
+            ShardRoles roles,
+            RowServices rows) {
+        this.node = node;
         this.store = store;
+        this.manifests = manifests;
         this.shards = shards;
         this.roles = roles;
+        this.rows = rows;
     }
 
     public void refillCellFiles() {
-        SortedSet<String> names = store.listIntactNames();
+        SortedSet<String> names = store.listIntactNames(BlobKind.INDEX);
         unrotatedNames.retainAll(names);
+        backoffsByName.keySet().retainAll(names);
         for (String name : names) {
-            if (BlobKind.INDEX.matchesName(name)
-                    && !unrotatedNames.contains(name)
+            if (!unrotatedNames.contains(name)
                     && roles.isPublished(name)
                     && !store.isIntact(BlobNames.getSiblingName(name, BlobKind.CELLS))
                     && roles.isPreferred(name)) {
-                writeCellFile(name);
+                Backoff backoff =
+                        backoffsByName.computeIfAbsent(name, _ -> new Backoff(node.scheduler(), MAX_RETRY_DELAY));
+                if (backoff.hasExpired()) {
+                    writeCellFile(name);
+                    backoff.startDelay();
+                }
             }
         }
     }
@@ -52,11 +78,14 @@ public final class CellFileRefiller {
         String name = BlobNames.getSiblingName(indexName, BlobKind.CELLS);
         String rowsName = BlobNames.getSiblingName(indexName, BlobKind.ROWS);
         Tasks.tryAction("Refilling " + name, () -> {
-            // The index holds six bits per value, and the cell file eight.
-            long expectedBytes = store.getSize(indexName) * 4 / 3;
+            Manifest manifest = manifests
+                    .getManifest(node.getCatalog(), BlobNames.getOwnerId(name))
+                    .manifest();
+            ShardSummary summary = manifest.getSummary(BlobNames.getIndex(name));
+            long expectedBytes = CellFileWriter.estimateFileSize(
+                    summary.getRowCount(), manifest.getUpperTree().getDimension());
             store.checkSpace(expectedBytes);
             if (store.isIntact(rowsName)) {
-                ShardSummary summary = shards.useShard(indexName, ShardIndex::getSummary);
                 store.storeContents(
                         name,
                         expectedBytes,

@@ -60,8 +60,8 @@ public final class RowFileRefiller {
 
     /** Refills the row files that have been missing for the delay, one at a time. */
     public void refillRowFiles() {
-        SortedSet<String> indexNames = store.listIntactNames();
-        indexNames.removeIf(name -> !BlobKind.INDEX.matchesName(name) || !lacksRowFile(name));
+        SortedSet<String> indexNames = store.listIntactNames(BlobKind.INDEX);
+        indexNames.removeIf(name -> !lacksRowFile(name));
         missingNanoTimes.keySet().retainAll(indexNames);
         for (String name : indexNames) {
             long missingNanoTime =

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
@@ -16,7 +17,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 
 /**
- * Reads the rows that queries will request from this worker into the page cache, once each: the cell and row files of the shards that
+ * Reads the rows that queries will request from this worker into the page cache, in advance: the cell and row files of the shards that
  * it answers for, and its share of the input of versions without row files. Builds bypass that cache, and queries touch so
  * few rows that they would take hours to fill it. Used by one thread.
  */
@@ -37,16 +38,18 @@ public final class RowPreloader {
         this.roles = roles;
     }
 
-    /** Loads the files that are not loaded yet, as far as they fit together. Published ones go first, and cell files before rows. */
+    /**
+     * Loads the files that are not loaded yet, as far as they fit together. Cell files go first, also those of a running build, because a box
+     * reads a thousand pieces of them. Within each kind, published files go first.
+     */
     public void preloadRows() {
 
-        Set<String> chunkNames = listSearchedChunks();
-        List<String> names = store.listIntactNames().stream()
-                .filter(name -> BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE
-                        ? roles.isPreferred(BlobNames.getSiblingName(name, BlobKind.INDEX))
-                        : chunkNames.contains(name))
-                .sorted(Comparator.comparing((String name) -> !roles.isPublished(name))
-                        .thenComparing(name -> !BlobKind.CELLS.matchesName(name)))
+        Stream<String> cacheNames = Stream.of(BlobKind.CELLS, BlobKind.ROWS)
+                .flatMap(kind -> store.listIntactNames(kind).stream())
+                .filter(name -> roles.isPreferred(BlobNames.getSiblingName(name, BlobKind.INDEX)));
+        List<String> names = Stream.concat(listSearchedChunks().stream().sorted(), cacheNames)
+                .sorted(Comparator.comparing((String name) -> !BlobKind.CELLS.matchesName(name))
+                        .thenComparing(name -> !roles.isPublished(name)))
                 .toList();
         loadedNames.retainAll(names);
         long freeBytes = node.memory().getFractionBytes(MemoryPool.PAGE_CACHE_FRACTION);
@@ -55,6 +58,10 @@ public final class RowPreloader {
             freeBytes -= size;
             if (freeBytes >= 0 && loadedNames.add(name)) {
                 readFile(name, size);
+                if (BlobKind.CELLS.matchesName(name)) {
+                    // Linux evicts pages that were read once first, so the rows that follow would displace the cells.
+                    readFile(name, size);
+                }
             }
         }
     }

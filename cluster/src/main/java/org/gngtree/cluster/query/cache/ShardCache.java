@@ -123,8 +123,8 @@ public final class ShardCache {
     /** Loads the indexes that are about to be searched, and evicts those of other versions once they are idle. */
     void maintainShards() {
         Map<String, Integer> ranksByName = new TreeMap<>();
-        for (String name : store.listIntactNames()) {
-            if (BlobKind.INDEX.matchesName(name) && roles.isCurrent(name)) {
+        for (String name : store.listIntactNames(BlobKind.INDEX)) {
+            if (roles.isCurrent(name)) {
                 ranksByName.put(name, roles.getReplicaRank(name));
             }
         }

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.cache;
 
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,6 +10,7 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
+import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 
 /** Determines which of this worker's shards queries will reach, and thus what is worth its memory. Thread-safe. */
@@ -59,9 +61,17 @@ public final class ShardRoles {
         return findLatestVersion(catalog, name).isPresent() ? getReplicaRank(blob) : NO_RANK;
     }
 
-    /** Returns the index of this worker among the replicas of {@code blob} in the order of their health, or {@link #NO_RANK}. */
+    /**
+     * Returns the index of this worker among the replicas of {@code blob} in the order of their health, or {@link #NO_RANK}. Only the
+     * leader's view counts, because one failed call of this worker moves no other node's queries.
+     */
     int getReplicaRank(Blob blob) {
-        return node.peers().orderByHealth(blob.replicas()).indexOf(node.getName());
+        CatalogClient catalogClient = node.catalogClient();
+        return blob.replicas().stream()
+                .sorted(Comparator.comparing(catalogClient::hasHeartbeatTimedOut)
+                        .thenComparing(catalogClient::isSlow))
+                .toList()
+                .indexOf(node.getName());
     }
 
     /** Returns whether the catalog lists this worker first for shard {@code name} of a latest version with row files. */

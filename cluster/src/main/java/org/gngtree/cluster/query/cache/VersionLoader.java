@@ -108,17 +108,21 @@ public final class VersionLoader {
                 && store.hasBlob(manifest)) {
             names.add(manifest.name());
         }
-        for (Blob shard : request.shards()) {
-            if (store.hasBlob(shard) && roles.getReplicaRank(shard) == 0) {
-                roles.markBuiltShard(shard.name());
-                shards.preloadShard(shard.name());
-            }
-            // The other replicas were checksummed on receipt. A load that fails marks its file as damaged.
-            if (store.hasBlob(shard)) {
-                names.add(shard.name());
-            }
-        }
+        node.tasks().mapParallel(request.shards(), node.getTaskSlotCount(), this::preloadIfPreferred);
+        // A running load counts with an upper estimate of its size, so an index that was skipped may fit now.
+        request.shards().forEach(this::preloadIfPreferred);
+        // The other replicas were checksummed on receipt. A load that fails marks its file as damaged.
+        request.shards().stream().filter(store::hasBlob).map(Blob::name).forEach(names::add);
         return new LoadReply(names);
+    }
+
+    private boolean preloadIfPreferred(Blob shard) {
+        boolean isPreferred = store.hasBlob(shard) && roles.getReplicaRank(shard) == 0;
+        if (isPreferred) {
+            roles.markBuiltShard(shard.name());
+            shards.preloadShard(shard.name());
+        }
+        return isPreferred;
     }
 
     private record LoadRequest(Blob manifest, List<Blob> shards) {}

@@ -65,7 +65,12 @@ final class DistributedSearch {
         List<Query> knnQueries = new ArrayList<>(requested);
         knnQueries.removeIf(query -> !(query instanceof Query.Knn));
         reserveAnswers(knnQueries, rowCount);
-        admission.runInteractiveSearch(() -> runInteractiveSteps(router, requested, plan));
+        Runnable interactiveSteps = () -> runInteractiveSteps(router, requested, plan);
+        if (knnQueries.size() == requested.size()) {
+            admission.runKnnSearch(interactiveSteps);
+        } else {
+            admission.runInteractiveSearch(interactiveSteps);
+        }
         for (QueryProgress query : queries) {
             if (query.hasDeferredShards()) {
                 reserveAnswers(List.of(query.getQuery()), rowCount);
@@ -93,13 +98,18 @@ final class DistributedSearch {
                 "seed",
                 plan.seeds() == QueryPlan.Seeds.ALL_REPLICAS ? spreadSeeds(shardQueries) : shardQueries,
                 plan,
+                index -> queries.get(index).getHits(),
                 part -> addPart(queries.get(part.queryIndex()), part));
         List<ShardQuery> remainingShardQueries = new ArrayList<>();
         for (QueryProgress query : queries) {
             remainingShardQueries.add(query.createRemainingShardQuery(router));
         }
         dispatcher.runQueries(
-                "search", remainingShardQueries, plan, part -> addPart(queries.get(part.queryIndex()), part));
+                "search",
+                remainingShardQueries,
+                plan,
+                index -> queries.get(index).getHits(),
+                part -> addPart(queries.get(part.queryIndex()), part));
     }
 
     private List<ShardQuery> spreadSeeds(List<ShardQuery> shardQueries) {

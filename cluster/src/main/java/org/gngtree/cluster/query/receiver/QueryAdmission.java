@@ -12,7 +12,7 @@ import org.gngtree.cluster.runtime.Scheduler;
  * Admits the searches of the requests that this node receives. Thread-safe.
  *
  * <p>Only this node sees all of a request's waiting. On a saturated machine much of it is in the kernel's run queue and
- * in socket buffers, which a worker's {@link SearchQueue} does not measure. By Little's law, a node that runs as many
+ * in socket buffers, which a worker's search scheduler does not measure. By Little's law, a node that runs as many
  * requests as it completes in {@link #TARGET_LATENCY} has that latency, so that count is the limit. See
  * journal/query-speed.md.
  */
@@ -37,6 +37,7 @@ final class QueryAdmission {
     private final Deque<Long> completionNanoTimes = new ArrayDeque<>();
 
     private int runningCount;
+    private int runningKnnCount;
 
     /** When a request last found at most half of the limit in use. Refusals alone do not reach that level. */
     private long backlogStartNanoTime;
@@ -53,17 +54,26 @@ final class QueryAdmission {
 
     /** Runs the steps of a request that use the interactive connections, or throws {@link ErrorCode#OVERLOADED}. */
     void runInteractiveSearch(Runnable search) {
-        admitRequest();
+        runSearch(search, /* isKnn= */ false);
+    }
+
+    /** The same for kNN queries, which may use a quarter of the limit even while slow range queries fill it. */
+    void runKnnSearch(Runnable search) {
+        runSearch(search, /* isKnn= */ true);
+    }
+
+    private void runSearch(Runnable search, boolean isKnn) {
+        admitRequest(isKnn);
         boolean hasSucceeded = false;
         try {
             search.run();
             hasSucceeded = true;
         } finally {
-            finishRequest(hasSucceeded);
+            finishRequest(isKnn, hasSucceeded);
         }
     }
 
-    private synchronized void admitRequest() {
+    private synchronized void admitRequest(boolean isKnn) {
         long nanoTime = scheduler.getNanoTime();
         while (!completionNanoTimes.isEmpty() && nanoTime - completionNanoTimes.getFirst() > TARGET_LATENCY.toNanos()) {
             completionNanoTimes.removeFirst();
@@ -77,7 +87,9 @@ final class QueryAdmission {
         // While many clients retry, a new burst would admit all of them at once.
         if (runningCount <= limit / 2 && refusalCount < minLimit) {
             backlogStartNanoTime = nanoTime;
-        } else if (runningCount >= limit && nanoTime - backlogStartNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
+        } else if (runningCount >= limit
+                && !(isKnn && runningKnnCount < limit / 4)
+                && nanoTime - backlogStartNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
             refusalCount++;
             refusalNanoTime = nanoTime;
             throw new ApiException(
@@ -87,10 +99,12 @@ final class QueryAdmission {
                             + TARGET_LATENCY.toSeconds() + " s; retry later");
         }
         runningCount++;
+        runningKnnCount += isKnn ? 1 : 0;
     }
 
-    private synchronized void finishRequest(boolean hasSucceeded) {
+    private synchronized void finishRequest(boolean isKnn, boolean hasSucceeded) {
         runningCount--;
+        runningKnnCount -= isKnn ? 1 : 0;
         if (hasSucceeded) {
             completionNanoTimes.addLast(scheduler.getNanoTime());
         }

@@ -27,6 +27,7 @@ import org.gngtree.cluster.query.PinnedVersion;
 import org.gngtree.cluster.query.QueryParser;
 import org.gngtree.cluster.query.input.InputScan;
 import org.gngtree.cluster.query.input.RowFetcher;
+import org.gngtree.cluster.rows.InputRows;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
@@ -56,13 +57,13 @@ public final class QueryService {
     /** The high half distinguishes the nodes. A collision can only delay or cause a hedge. */
     private final AtomicLong nextRequestId;
 
-    public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests) {
+    public QueryService(NodeContext node, CatalogReader catalogReader, ManifestCache manifests, InputRows inputRows) {
         this.node = node;
         this.nextRequestId = new AtomicLong((long) node.getName().hashCode() << Integer.SIZE);
         this.catalogReader = catalogReader;
         this.manifests = manifests;
         this.labels = new LabelLookup(node, WorkerLatencies.BASE_HEDGE);
-        this.routes = new SearchRoutes(node);
+        this.routes = new SearchRoutes(node, inputRows);
         this.connectionWarmer = new ConnectionWarmer(node, routes::listFirstHops);
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();

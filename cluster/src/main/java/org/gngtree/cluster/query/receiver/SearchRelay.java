@@ -72,6 +72,7 @@ final class SearchRelay {
                         "relay",
                         request.shardQueries(),
                         DIRECT_PLAN,
+                        index -> merged.get(index).getHits(),
                         part -> merged.get(part.queryIndex()).addResult(part.result()));
             } finally {
                 removeCall.run();
@@ -122,6 +123,10 @@ final class SearchRelay {
             if (hits == null || (accumulator != null && accumulator.getHitCount() > hitLimit)) {
                 accumulator = null;
             }
+        }
+
+        Hits getHits() {
+            return accumulator == null ? new Hits(new long[0], null) : accumulator.getHits();
         }
 
         SearchResult getResult() {

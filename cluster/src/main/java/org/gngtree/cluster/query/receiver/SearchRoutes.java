@@ -11,6 +11,8 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.membership.RecentCatalogs;
+import org.gngtree.cluster.rows.InputRows;
+import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +21,32 @@ final class SearchRoutes {
     /** The first calls open connections and run uncompiled code on every worker, so hedging them would only add load. */
     private static final Duration INITIAL_LATENCY = Duration.ofMillis(500);
 
+    /**
+     * A replica without row and cell files needs many times the work, so these delays exceed what a saturated worker takes to answer a
+     * progress check. Shorter ones sustain an overload; see journal/rebuild-under-load.md.
+     */
+    private static final HedgePolicy WORKER_HEDGE = new HedgePolicy(Duration.ofMillis(300), 4, Duration.ofMillis(300));
+
+    /** A relay hedges its own calls first, and a duplicate repeats the work of a whole group. */
+    private static final HedgePolicy RELAY_HEDGE = new HedgePolicy(Duration.ofMillis(350), 4, Duration.ofMillis(450));
+
     private final NodeContext node;
+    private final InputRows inputRows;
     private final WorkerLatencies workerLatencies;
     private final WorkerLatencies relayLatencies;
     private final RecentCatalogs recentCatalogs;
     private volatile @Nullable CachedGroups cachedGroups;
 
-    SearchRoutes(NodeContext node) {
+    SearchRoutes(NodeContext node, InputRows inputRows) {
+        this.inputRows = inputRows;
         this.node = node;
-        workerLatencies =
-                new WorkerLatencies(node.scheduler(), WorkerLatencies.BASE_HEDGE).assumeLatency(INITIAL_LATENCY);
-        relayLatencies =
-                new WorkerLatencies(node.scheduler(), WorkerLatencies.RELAY_HEDGE).assumeLatency(INITIAL_LATENCY);
+        workerLatencies = new WorkerLatencies(node.scheduler(), WORKER_HEDGE).assumeLatency(INITIAL_LATENCY);
+        relayLatencies = new WorkerLatencies(node.scheduler(), RELAY_HEDGE).assumeLatency(INITIAL_LATENCY);
         recentCatalogs = new RecentCatalogs(node.scheduler());
+    }
+
+    InputRows getInputRows() {
+        return inputRows;
     }
 
     RecentCatalogs getRecentCatalogs() {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.Explanation;
 import org.gngtree.api.QueryPlan;
@@ -19,11 +20,14 @@ import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.IndexBlobs;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.query.DeferredRows;
 import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.query.SearchMethods;
 import org.gngtree.cluster.query.SearchReply;
 import org.gngtree.cluster.query.SearchRequest;
 import org.gngtree.cluster.query.ShardQuery;
+import org.gngtree.cluster.rows.ChunkLocator;
+import org.gngtree.cluster.rows.InputRows;
 import org.gngtree.cluster.rpc.HedgePolicy;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
@@ -31,6 +35,7 @@ import org.gngtree.cluster.rpc.WorkerLatencies;
 import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchResult;
 
@@ -79,18 +84,33 @@ final class ShardQueryDispatcher {
         this.memory = memory;
     }
 
-    /** Runs {@code shardQueries} on the interactive connections. A worker or a relay cancels a part that has too many hits for those. */
-    void runQueries(String stepName, List<ShardQuery> shardQueries, QueryPlan plan, Consumer<Part> sink) {
+    /** Runs {@code shardQueries} on the interactive connections. A worker or a relay cancels a part that has too many hits for those.
+     *
+     * @param hitsFunction returns the merged hits that {@code sink} has received for a kNN query
+     */
+    void runQueries(
+            String stepName,
+            List<ShardQuery> shardQueries,
+            QueryPlan plan,
+            IntFunction<Hits> hitsFunction,
+            Consumer<Part> sink) {
         List<Target> targets = listTargets(shardQueries);
         if (!routes.usesRelays(catalog, plan)) {
-            Scatter<Target, Reply> scatter = createInteractiveScatter(
-                            SearchMethods.SEARCH,
-                            routes.getWorkerLatencies(),
-                            shardQueries,
-                            this::orderReplicas,
-                            items -> items)
-                    .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
-            runStep(stepName, scatter, targets, sink);
+            DeferredRowResolver resolver = new DeferredRowResolver(shardQueries, sink);
+            runStep(
+                    stepName,
+                    createWorkerScatter(SearchMethods.SEARCH, shardQueries),
+                    targets,
+                    reply -> resolver.addReply(reply.parts, reply.deferredRows));
+            if (!resolver.tryResolveRows(hitsFunction, this::measureRows)) {
+                // A replica that was avoided or has lost a race may have the rows of a lost chunk in its row file.
+                List<ShardQuery> pending = resolver.listPendingShardQueries();
+                runStep(
+                        stepName,
+                        createWorkerScatter(SearchMethods.SEARCH_WITHOUT_DEFERRAL, pending),
+                        listTargets(pending),
+                        reply -> reply.parts.forEach(sink));
+            }
             return;
         }
         // This node is the last relay of every group, and must find the shards even if the version is retired
@@ -115,7 +135,7 @@ final class ShardQueryDispatcher {
                     return relayTargets;
                 });
         scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_RELAY, routes.getRelayLatencies()));
-        runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), sink);
+        runStep(stepName, scatter, List.copyOf(targetsByGroup.keySet()), reply -> reply.parts.forEach(sink));
     }
 
     /** Runs {@code shardQueries} with one of the {@link SearchMethods} for large answers. */
@@ -128,7 +148,7 @@ final class ShardQueryDispatcher {
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
         scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
-        runStep("large", scatter, listTargets(shardQueries), sink);
+        runStep("large", scatter, listTargets(shardQueries), reply -> reply.parts.forEach(sink));
     }
 
     /** Returns the worker that {@code shard} would be searched on. */
@@ -158,6 +178,18 @@ final class ShardQueryDispatcher {
         return maxWorkerNanos;
     }
 
+    private List<double[]> measureRows(List<InputRows.Request> requests) {
+        return routes.getInputRows()
+                .measureRows(new ChunkLocator(node, catalog, build.id()), requests, RpcMethod.Purpose.QUERY, deadline);
+    }
+
+    private Scatter<Target, Reply> createWorkerScatter(
+            RpcMethod<SearchRequest, SearchReply> method, List<ShardQuery> shardQueries) {
+        return createInteractiveScatter(
+                        method, routes.getWorkerLatencies(), shardQueries, this::orderReplicas, items -> items)
+                .checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
+    }
+
     private <I> Scatter<I, Reply> createInteractiveScatter(
             RpcMethod<SearchRequest, SearchReply> method,
             WorkerLatencies latencies,
@@ -173,7 +205,7 @@ final class ShardQueryDispatcher {
         HedgePolicy hedgePolicy = latencies.createHedgePolicy(shardQueries.size());
         checkInterval = hedgePolicy.maxDelay().plus(hedgePolicy.minDelay());
         return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
-                .limitHedging(latencies::tryAcquireHedge)
+                .limitSubstitutes(latencies::tryAcquireHedge)
                 .delayRepeatedHedging()
                 .limitConcurrency(computeCallLimit(shardQueries));
     }
@@ -205,7 +237,7 @@ final class ShardQueryDispatcher {
         return Math.clamp(maxBytes / callBytes, MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
     }
 
-    private <I> void runStep(String name, Scatter<I, Reply> scatter, List<I> items, Consumer<Part> sink) {
+    private <I> void runStep(String name, Scatter<I, Reply> scatter, List<I> items, Consumer<Reply> sink) {
         if (items.isEmpty()) {
             return;
         }
@@ -217,7 +249,7 @@ final class ShardQueryDispatcher {
             scatter.abortOn(deadline.getExpiry()).streamReplies(items, reply -> {
                 deadline.checkNotExpired();
                 maxWorkerNanos = Math.max(maxWorkerNanos, reply.workerNanos);
-                reply.parts.forEach(sink);
+                sink.accept(reply);
             });
         } catch (ApiException error) {
             // A worker that waits for rows fails at the deadline too, and its error can overtake this node's timer.
@@ -292,7 +324,11 @@ final class ShardQueryDispatcher {
                                 name,
                                 reply.results().get(index)));
                     }
-                    return new Reply(parts, reply.workerNanos());
+                    List<DeferredRows> deferredRows = new ArrayList<>();
+                    for (DeferredRows rows : reply.deferredRows()) {
+                        deferredRows.add(rows.withQueryIndex(queryIndexes.get(rows.queryIndex())));
+                    }
+                    return new Reply(parts, deferredRows, reply.workerNanos());
                 });
     }
 
@@ -302,5 +338,5 @@ final class ShardQueryDispatcher {
     /** A shard, for the shard queries with {@code replicaIndex}. */
     private record Target(int shard, int replicaIndex) {}
 
-    private record Reply(List<Part> parts, long workerNanos) {}
+    private record Reply(List<Part> parts, List<DeferredRows> deferredRows, long workerNanos) {}
 }

@@ -2,6 +2,7 @@ package org.gngtree.cluster.query.worker;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances one {@link SharedScan} in the steps of a {@link SearchScheduler.Job}. A step scans a segment or measures one request in
- * a row file. A virtual thread waits for rows from the input chunks, so that no search thread does.
+ * a row file. Other rows are deferred to the caller. If they are too many, a virtual thread waits for them from the input chunks.
  */
 final class ScanDriver {
     private static final Duration REMOTE_ROUND_TIMEOUT = Duration.ofSeconds(1);
@@ -28,6 +29,7 @@ final class ScanDriver {
     private final Tasks tasks;
     private final SearchScheduler.Job job;
     private final ShardRows rows;
+    private final DeferredRowCollector deferredRows;
     private final List<ScopedQuery> queries;
     private @Nullable SharedScan scan;
 
@@ -38,10 +40,16 @@ final class ScanDriver {
     private final SortedMap<Integer, RowRequest> missingRequests = new TreeMap<>();
     private List<SearchResult> results = List.of();
 
-    ScanDriver(Tasks tasks, SearchScheduler.Job job, ShardRows rows, List<ScopedQuery> queries) {
+    ScanDriver(
+            Tasks tasks,
+            SearchScheduler.Job job,
+            ShardRows rows,
+            DeferredRowCollector deferredRows,
+            List<ScopedQuery> queries) {
         this.tasks = tasks;
         this.job = job;
         this.rows = rows;
+        this.deferredRows = deferredRows;
         this.queries = queries;
     }
 
@@ -52,7 +60,7 @@ final class ScanDriver {
                         : tasks.forkTask(this::measureRemotely).thenCompose(_ -> startScan()));
     }
 
-    /** Returns false once the scan has finished, or needs rows that no row file provides. */
+    /** Returns false once the scan has finished, or must wait for rows from the input chunks. */
     private boolean runStep() {
         if (scan == null) {
             scan = new SharedScan(queries, rows);
@@ -65,7 +73,7 @@ final class ScanDriver {
             }
             measurements.add(measured.orElse(NO_VALUES));
         } else if (!missingRequests.isEmpty()) {
-            return false;
+            return tryDeferMissingRequests();
         } else if (!requests.isEmpty()) {
             scan.acceptMeasurements(measurements);
             requests = List.of();
@@ -77,6 +85,20 @@ final class ScanDriver {
                 return false;
             }
         }
+        return true;
+    }
+
+    private boolean tryDeferMissingRequests() {
+        if (!deferredRows.tryDeferRequests(missingRequests.values())) {
+            return false;
+        }
+        missingRequests.forEach((index, request) -> {
+            // No query accepts this distance. The upper bounds of the rows still limit the scan.
+            double[] distances = new double[request.ids().length];
+            Arrays.fill(distances, Double.NaN);
+            measurements.set(index, distances);
+        });
+        missingRequests.clear();
         return true;
     }
 

@@ -54,6 +54,7 @@ public final class SearchService {
 
     public void registerHandlers() {
         registerSearch(SearchMethods.SEARCH, (request, _) -> SearchMethods.getHitLimit(request));
+        registerSearch(SearchMethods.SEARCH_WITHOUT_DEFERRAL, (request, _) -> SearchMethods.getHitLimit(request));
         registerSearch(SearchMethods.SEARCH_LARGE, (_, _) -> Long.MAX_VALUE);
         registerSearch(SearchMethods.SEARCH_TO_LIMIT, (_, query) -> query.getMaxHitCount() - 1L);
         node.rpc().registerAsyncHandler(SearchMethods.CHECK_PROGRESS, runningRequests::checkProgress);
@@ -68,12 +69,12 @@ public final class SearchService {
                         method,
                         request -> admission.holdMessage(
                                 ShardQuery.estimateBytes(request.shardQueries()),
-                                () -> startSearch(
-                                        request, method.purpose(), query -> hitLimit.applyAsLong(request, query))));
+                                () -> startSearch(request, method, query -> hitLimit.applyAsLong(request, query))));
     }
 
     private CompletableFuture<SearchReply> startSearch(
-            SearchRequest request, RpcMethod.Purpose purpose, ToLongFunction<Query> hitLimit) {
+            SearchRequest request, RpcMethod<SearchRequest, SearchReply> method, ToLongFunction<Query> hitLimit) {
+        RpcMethod.Purpose purpose = method.purpose();
         long startNanoTime = node.scheduler().getNanoTime();
         boolean isInteractive = purpose == RpcMethod.Purpose.QUERY;
         SearchScheduler.Job job = node.searchScheduler()
@@ -89,17 +90,24 @@ public final class SearchService {
                         node.memory().getLimitBytes(MemoryPool.BATCH_SEARCHES) / MIN_CONCURRENT_WAVE_COUNT,
                         shards ->
                                 manifest.isPresent() ? countRows(manifest.get().manifest(), shards) : Long.MAX_VALUE));
+        // The pages and quotas of a large search need its exact hits.
+        DeferredRowCollector deferredRows = new DeferredRowCollector(
+                request.shardQueries(), method.equals(SearchMethods.SEARCH) ? DeferredRowCollector.MAX_ROW_COUNT : 0);
         WorkerSearch.Options options = new WorkerSearch.Options(
                 purpose,
                 startNanoTime + request.timeoutNanos(),
                 hitLimit,
                 waves,
+                deferredRows,
                 manifest.map(ManifestCache.LoadedManifest::router).orElse(null));
         Runnable removeCall = runningRequests.addCall(request.requestId(), job::isProgressing);
         return admission
                 .startReply(purpose, waves.cost(), new WorkerSearch(services, request, options, job)::startSearch)
                 .whenComplete((_, _) -> removeCall.run())
-                .thenApply(results -> new SearchReply(results, node.scheduler().getNanoTime() - startNanoTime));
+                .thenApply(results -> new SearchReply(
+                        results,
+                        deferredRows.listRows(results),
+                        node.scheduler().getNanoTime() - startNanoTime));
     }
 
     private static long countRows(Manifest manifest, BitSet shards) {

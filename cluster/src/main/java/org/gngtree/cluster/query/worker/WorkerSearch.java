@@ -109,7 +109,8 @@ final class WorkerSearch {
                 new ShardRows.Scope(request.build(), shards, options.purpose, options.endNanoTime));
         boolean needsMerging = Arrays.stream(results).anyMatch(Objects::nonNull);
         return options.waves
-                .startWaves(queries, part -> new ScanDriver(services.node.tasks(), job, rows, part))
+                .startWaves(
+                        queries, part -> new ScanDriver(services.node.tasks(), job, rows, options.deferredRows, part))
                 .thenCompose(parts -> {
                     BooleanSupplier step = () -> {
                         addResults(queryIndexes, parts);
@@ -179,5 +180,6 @@ final class WorkerSearch {
             long endNanoTime,
             ToLongFunction<Query> hitLimit,
             SearchWaves waves,
+            DeferredRowCollector deferredRows,
             @Nullable ShardRouter router) {}
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.cluster.query.receiver.QueryAdmission.MIN_REQUEST_LIMIT;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.query.ManualScheduler;
@@ -29,6 +30,17 @@ class QueryAdmissionTest {
         holdRequests(MIN_REQUEST_LIMIT, () -> assertThat(isAdmitted()).isFalse());
         scheduler.advanceTime(LONG_BACKLOG);
         holdRequests(200, () -> assertThat(isAdmitted()).isTrue());
+    }
+
+    @Test
+    void knnQueriesKeepAQuarterOfALimitThatRangeQueriesFill() {
+        holdRequests(MIN_REQUEST_LIMIT + 4, () -> {
+            scheduler.advanceTime(LONG_BACKLOG);
+
+            assertThat(isAdmitted()).isFalse();
+            assertThat(countAdmittedKnnQueries()).isEqualTo(MIN_REQUEST_LIMIT / 4);
+            assertThat(countAdmittedKnnQueries()).isEqualTo(MIN_REQUEST_LIMIT / 4);
+        });
     }
 
     @Test
@@ -107,5 +119,16 @@ class QueryAdmissionTest {
             assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
             return false;
         }
+    }
+
+    /** Starts concurrent kNN queries until one is refused. */
+    private int countAdmittedKnnQueries() {
+        AtomicInteger admittedCount = new AtomicInteger();
+        try {
+            admission.runKnnSearch(() -> admittedCount.set(1 + countAdmittedKnnQueries()));
+        } catch (ApiException error) {
+            assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        }
+        return admittedCount.get();
     }
 }

@@ -1,15 +1,15 @@
-package org.gngtree.cluster.system;
+package org.gngtree.core.io;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.gngtree.cluster.runtime.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** A new file. The whole blocks of a large append bypass the page cache; partial blocks and small appends use it. */
-final class AppendableFile implements Disk.WritableFile {
+public class AppendableFile implements BlockOutputStream.Sink, Closeable {
     /** A direct write waits for the device, which a smaller one does not repay. */
     private static final int MIN_DIRECT_BYTES = 64 << 10;
 
@@ -21,7 +21,8 @@ final class AppendableFile implements Disk.WritableFile {
     private final long blockBytes;
     private long size;
 
-    AppendableFile(Path path, long blockBytes) throws IOException {
+    /** Creates a file that does not exist yet, on a file system with blocks of {@code blockBytes}. The value 0 disables direct I/O. */
+    public AppendableFile(Path path, long blockBytes) throws IOException {
         this.cachedChannel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         this.directChannel = DirectChannel.tryOpen(path, StandardOpenOption.WRITE, blockBytes)
                 .orElse(null);
@@ -48,7 +49,6 @@ final class AppendableFile implements Disk.WritableFile {
     }
 
     /** Uses fdatasync, which persists the file size and the writes of both channels, and flushes the device's cache. */
-    @Override
     public void syncContents() throws IOException {
         cachedChannel.force(false);
     }

@@ -1,4 +1,4 @@
-package org.gngtree.cluster.system;
+package org.gngtree.core.io;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,14 +12,10 @@ import org.gngtree.core.data.CorruptDataException;
 
 /**
  * A file that is read or written with direct I/O, which bypasses the page cache. The device transfers whole blocks to
- * and from one aligned buffer per thread, so callers may use heap buffers. Thread-safe. See journal/direct-io.md.
+ * and from an {@link AlignedBuffer}, so callers may use heap buffers. Thread-safe. See journal/direct-io.md.
  */
-final class DirectChannel implements ByteSource {
-    private static final int BUFFER_BYTES = 1 << 20;
-    private static final int MAX_BLOCK_BYTES = 64 << 10;
+public final class DirectChannel implements ByteSource {
     private static final OpenOption DIRECT = loadDirectOption();
-    private static final ThreadLocal<ByteBuffer> BUFFERS = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(BUFFER_BYTES + 2 * MAX_BLOCK_BYTES).alignedSlice(MAX_BLOCK_BYTES));
 
     private final Path path;
     private final FileChannel channel;
@@ -35,8 +31,8 @@ final class DirectChannel implements ByteSource {
      * Opens an existing file, or returns empty if that fails, as it does on a file system without direct I/O. The caller
      * then uses the page cache, where any other cause of the failure shows again.
      */
-    static Optional<DirectChannel> tryOpen(Path path, OpenOption mode, long blockBytes) {
-        if (blockBytes <= 0 || MAX_BLOCK_BYTES % blockBytes != 0) {
+    public static Optional<DirectChannel> tryOpen(Path path, OpenOption mode, long blockBytes) {
+        if (blockBytes <= 0 || AlignedBuffer.ALIGNMENT_BYTES % blockBytes != 0) {
             return Optional.empty();
         }
         try {
@@ -67,18 +63,33 @@ final class DirectChannel implements ByteSource {
 
     @Override
     public void readFully(long position, ByteBuffer destination) throws IOException {
-        ByteBuffer buffer = BUFFERS.get();
-        for (long next = position; destination.hasRemaining(); ) {
-            int skippedCount = (int) (next % blockBytes);
-            int neededCount = Math.min(destination.remaining(), BUFFER_BYTES);
-            buffer.clear().limit(Math.ceilDiv(skippedCount + neededCount, blockBytes) * blockBytes);
-            int count = Math.min(neededCount, channel.read(buffer, next - skippedCount) - skippedCount);
-            if (count <= 0) {
-                throw new CorruptDataException("%s is truncated: cannot read %d bytes at position %d"
-                        .formatted(path, destination.remaining(), next));
+        visitPieces(position, position + destination.remaining(), 1, (_, piece) -> destination.put(piece));
+    }
+
+    @Override
+    public void visitPieces(long position, long endPosition, int unitSize, PieceVisitor visitor) throws IOException {
+        try (AlignedBuffer aligned = AlignedBuffer.acquire()) {
+            ByteBuffer buffer = aligned.createView();
+            for (long next = position; next < endPosition; ) {
+                int skippedCount = (int) (next % blockBytes);
+                int count = (int)
+                        Math.min(endPosition - next, (buffer.capacity() - skippedCount) / unitSize * (long) unitSize);
+                fillBuffer(buffer, next - skippedCount, skippedCount + count);
+                visitor.visitPiece(next, buffer.slice(skippedCount, count));
+                next += count;
             }
-            destination.put(buffer.slice(skippedCount, count));
-            next += count;
+        }
+    }
+
+    /** Reads at least {@code byteCount} bytes at the block boundary {@code position} to the start of {@code buffer}. */
+    private void fillBuffer(ByteBuffer buffer, long position, int byteCount) throws IOException {
+        buffer.clear().limit(Math.ceilDiv(byteCount, blockBytes) * blockBytes);
+        while (buffer.position() < byteCount) {
+            long next = position + buffer.position();
+            if (next % blockBytes != 0 || channel.read(buffer, next) <= 0) {
+                throw new CorruptDataException("%s is truncated: cannot read %d bytes at position %d"
+                        .formatted(path, byteCount - buffer.position(), next));
+            }
         }
     }
 
@@ -87,15 +98,21 @@ final class DirectChannel implements ByteSource {
      * full disk can make that count end within a block.
      */
     int writeBlocks(long position, ByteBuffer source) throws IOException {
-        int length = Math.min(source.remaining(), BUFFER_BYTES) / blockBytes * blockBytes;
-        int count = channel.write(
-                BUFFERS.get()
-                        .clear()
-                        .put(source.slice(source.position(), length))
-                        .flip(),
-                position);
+        int length = Math.min(source.remaining(), AlignedBuffer.CAPACITY_BYTES) / blockBytes * blockBytes;
+        int count = writeAligned(position, source.slice(source.position(), length));
         source.position(source.position() + count);
         return count;
+    }
+
+    private int writeAligned(long position, ByteBuffer blocks) throws IOException {
+        if (blocks.isDirect() && blocks.alignmentOffset(0, blockBytes) == 0) {
+            return channel.write(blocks, position);
+        }
+        try (AlignedBuffer aligned = AlignedBuffer.acquire()) {
+            ByteBuffer buffer = aligned.createView();
+            blocks.limit(Math.min(blocks.limit(), buffer.capacity()));
+            return channel.write(buffer.put(blocks).flip(), position);
+        }
     }
 
     @Override

@@ -1,0 +1,84 @@
+package org.gngtree.cluster.build.publish;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.data.RowBlock;
+import org.gngtree.core.data.RowSink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row or cell file that is being written. No answer needs it, so after a failure all steps do nothing and the file is not
+ * stored. Not thread-safe.
+ */
+final class CacheFile implements AutoCloseable {
+    private final String name;
+    private final SinkFactory sinkFactory;
+    private @Nullable TemporaryFile file;
+    private @Nullable RowSink sink;
+    private boolean hasFailed;
+
+    /** Creates an instance whose steps do nothing unless {@link #createFile} succeeds. */
+    CacheFile(String name, SinkFactory sinkFactory) {
+        this.name = name;
+        this.sinkFactory = sinkFactory;
+    }
+
+    /** Creates the temporary file if {@code requiredBytes} are usable, and returns whether that succeeded. */
+    boolean createFile(BlobStore store, long requiredBytes) {
+        return Tasks.tryAction("Creating " + name, () -> file = store.createTemporaryFile(requiredBytes));
+    }
+
+    /** Writes the next rows. Call it from a unit of work. */
+    void addRows(RowBlock rows) {
+        tryStep(target -> {
+            if (sink == null) {
+                sink = sinkFactory.createSink(target.getOutput(), name);
+            }
+            sink.addRows(rows);
+        });
+    }
+
+    /** Ends the writes. Call it from the unit of work that added the rows. */
+    void finishOutput() {
+        tryStep(TemporaryFile::finishOutput);
+    }
+
+    void commitFile() {
+        tryStep(target -> target.commitAs(name));
+    }
+
+    @Override
+    public void close() {
+        if (file != null) {
+            Tasks.tryAction("Closing " + name, file::close);
+        }
+    }
+
+    private void tryStep(Step step) {
+        if (file != null && !hasFailed) {
+            hasFailed = !Tasks.tryAction("Storing " + name, () -> {
+                try {
+                    step.applyTo(Objects.requireNonNull(file));
+                } catch (IOException error) {
+                    throw new UncheckedIOException(error);
+                }
+            });
+        }
+    }
+
+    /** Starts a file of one format. */
+    @FunctionalInterface
+    interface SinkFactory {
+        RowSink createSink(OutputStream output, String instanceId) throws IOException;
+    }
+
+    @FunctionalInterface
+    private interface Step {
+        void applyTo(TemporaryFile file) throws IOException;
+    }
+}

@@ -1,0 +1,67 @@
+package org.gngtree.cluster.build.publish;
+
+import java.util.List;
+import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.storage.BlobStore;
+import org.gngtree.cluster.storage.TemporaryFile;
+import org.gngtree.core.cells.CellFileWriter;
+import org.gngtree.core.rows.RowFileWriter;
+import org.gngtree.core.shard.IndexWriter;
+import org.gngtree.core.shard.ShardShape;
+import org.gngtree.core.shard.ShardSummary;
+import org.gngtree.core.tree.Subtree;
+
+/**
+ * Writes the index, row and cell file of a shard in one pass, because reading the rows in leaf order misses the processor's caches.
+ * Only a failure of the index file is an error. Not thread-safe.
+ */
+public final class ShardFiles implements AutoCloseable {
+    private final String indexName;
+    private final List<Subtree> subtrees;
+    private final CacheFile rowFile;
+    private final CacheFile cellFile;
+
+    /** Creates those of the row file and the cell file that leave {@code indexBytes} of usable space. */
+    public ShardFiles(BlobStore store, RowFilePlan plan, String indexName, long indexBytes, List<Subtree> subtrees) {
+        this.indexName = indexName;
+        this.subtrees = subtrees;
+        ShardShape shape = ShardShape.fromSubtrees(subtrees);
+        rowFile = new CacheFile(
+                BlobNames.getSiblingName(indexName, BlobKind.ROWS),
+                (output, name) -> RowFileWriter.createSink(output, name, shape));
+        cellFile = new CacheFile(
+                BlobNames.getSiblingName(indexName, BlobKind.CELLS),
+                (output, name) -> CellFileWriter.createSink(output, name, shape));
+        long rowBytes = plan.estimateDiskBytes(shape.getRowCount(), shape.dimension());
+        boolean hasRowFile = plan.storesRows() && rowFile.createFile(store, indexBytes + rowBytes);
+        long cellBytes = CellFileWriter.estimateFileSize(shape.getRowCount(), shape.dimension());
+        cellFile.createFile(store, indexBytes + (hasRowFile ? rowBytes : 0) + cellBytes);
+    }
+
+    /** Writes all files, and commits none. */
+    public ShardSummary writeFiles(TemporaryFile indexFile) {
+        return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
+            ShardSummary summary = IndexWriter.write(output, indexName, subtrees, rows -> {
+                rowFile.addRows(rows);
+                cellFile.addRows(rows);
+            });
+            rowFile.finishOutput();
+            cellFile.finishOutput();
+            return summary;
+        });
+    }
+
+    /** Stores the row file and the cell file, as far as they were written. */
+    public void commitCacheFiles() {
+        rowFile.commitFile();
+        cellFile.commitFile();
+    }
+
+    @Override
+    public void close() {
+        rowFile.close();
+        cellFile.close();
+    }
+}

@@ -1,0 +1,38 @@
+package org.gngtree.cluster.build.shuffle;
+
+import java.lang.ref.WeakReference;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.gngtree.core.data.RowBlock;
+
+/**
+ * Passes the row blocks of one sort to the next, which saves zeroing them and the collections that large allocations start. A free block
+ * is weakly referenced, so it needs no reserved memory. Thread-safe.
+ */
+final class RowBlockPool {
+    private final int dimension;
+    private final Deque<WeakReference<RowBlock>> freeBlocks = new ConcurrentLinkedDeque<>();
+
+    RowBlockPool(int dimension) {
+        this.dimension = dimension;
+    }
+
+    /** Returns an empty block with a capacity of {@code rowCount} rows, or up to an eighth more. */
+    RowBlock acquireBlock(int rowCount) {
+        for (WeakReference<RowBlock> reference; (reference = freeBlocks.pollFirst()) != null; ) {
+            RowBlock block = reference.get();
+            if (block != null
+                    && block.getIds().length >= rowCount
+                    && block.getIds().length <= rowCount + rowCount / 8) {
+                block.clear();
+                return block;
+            }
+        }
+        return new RowBlock(dimension, rowCount);
+    }
+
+    /** Takes back a block that no thread uses any longer. */
+    void releaseBlock(RowBlock block) {
+        freeBlocks.addFirst(new WeakReference<>(block));
+    }
+}

@@ -1,0 +1,129 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.api.QueryPlan;
+import org.gngtree.api.QueryRequest;
+import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.SimulatedCluster;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** Counts the work that the loss of 2 of 40 workers adds to the survivors. The scenario checks every answer and digest. */
+class WorkerLossTest {
+    private static final int WORKER_COUNT = 40;
+    private static final int ROW_COUNT = 24_000;
+    private static final int QUERY_COUNT = 50;
+    private static final List<String> LOST_WORKERS = List.of("worker-3", "worker-23");
+
+    private final RowFileScenario scenario = new RowFileScenario(16, WORKER_COUNT);
+    private final ScriptedCluster scripted = scenario.scripted;
+    private final SimulatedCluster cluster = scripted.cluster;
+    private final List<Message> messages = new ArrayList<>();
+
+    /** The workers are lost once this many more shards have been built. */
+    private int remainingShardCount = Integer.MAX_VALUE;
+
+    @Test
+    void queriesSpreadOverManySubstitutesAndAddFewCalls() {
+        runAfterFirstBuild(() -> {
+            cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
+
+            cutPower();
+            sendQueries(QueryPlan.FanOut.DIRECT);
+            scripted.client.sleep(Duration.ofSeconds(10));
+            messages.clear();
+            sendQueries(QueryPlan.FanOut.DIRECT);
+
+            assertThat(listMessages("rows.measure", /* isReply= */ false))
+                    .hasSizeBetween(1, 6 * QUERY_COUNT)
+                    .allMatch(message -> message.source.equals("coordinator-0"));
+            sendQueries(QueryPlan.FanOut.RELAY);
+        });
+    }
+
+    @Test
+    void buildRepeatsOnlyTheUnfinishedShards() {
+        runAfterFirstBuild(() -> {
+            int shardCount = scenario.getVersion().shardCount();
+            Map<String, Integer> healthyBytes = sumShuffleBytes();
+            messages.clear();
+            remainingShardCount = shardCount / 2;
+
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+
+            Map<String, Integer> bytes = sumShuffleBytes();
+            assertThat(listMessages("build.shard", /* isReply= */ false))
+                    .hasSizeBetween(shardCount + 1, shardCount * 11 / 10);
+            assertThat(sumValues(bytes)).isLessThan(sumValues(healthyBytes) * 11 / 10);
+            assertThat(Collections.max(bytes.values())).isLessThan(Collections.max(healthyBytes.values()) * 13 / 10);
+        });
+    }
+
+    private void runAfterFirstBuild(Runnable checks) {
+        cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                messages.add(new Message(source.getName(), method, reply, size));
+                if (reply && method.equals("build.shard") && --remainingShardCount == 0) {
+                    cutPower();
+                }
+            }
+        });
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(ROW_COUNT);
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+            assertThat(scenario.getVersion().shardCount()).isGreaterThan(6 * WORKER_COUNT);
+            checks.run();
+        });
+    }
+
+    private void checkSecondReplicas(SimulatedNode builder) {
+        List<String> substitutes = IntStream.range(0, scenario.getVersion().shardCount())
+                .mapToObj(shard -> scenario.getIndexBlob(shard).replicas())
+                .filter(replicas -> replicas.getFirst().equals(builder.getName()))
+                .map(replicas -> replicas.get(1))
+                .toList();
+        assertThat(substitutes.stream().distinct()).hasSizeGreaterThanOrEqualTo(Math.min(6, substitutes.size() - 1));
+    }
+
+    private void cutPower() {
+        LOST_WORKERS.forEach(name -> cluster.getNode(name).getMachine().cutPower());
+    }
+
+    private void sendQueries(QueryPlan.FanOut fanOut) {
+        for (int id = 0; id < QUERY_COUNT; id++) {
+            QueryRequest request = QueryRequest.createKnn(scripted.dataset.getRow(id), 100);
+            scenario.requireAnswer(cluster.getNode("coordinator-0"), request.withPlan(new QueryPlan(fanOut, null)));
+        }
+    }
+
+    private List<Message> listMessages(String method, boolean isReply) {
+        return messages.stream()
+                .filter(message -> message.method.equals(method) && message.isReply == isReply)
+                .toList();
+    }
+
+    /** Returns the bytes of rows that each worker has sent to builders. */
+    private Map<String, Integer> sumShuffleBytes() {
+        Map<String, Integer> bytesByWorker = new TreeMap<>();
+        listMessages("build.pull-shard", /* isReply= */ true)
+                .forEach(reply -> bytesByWorker.merge(reply.source, reply.size, Integer::sum));
+        return bytesByWorker;
+    }
+
+    private static int sumValues(Map<String, Integer> counts) {
+        return counts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    private record Message(String source, String method, boolean isReply, int size) {}
+}
