@@ -3,10 +3,14 @@ package org.gngtree.formats;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
+import org.apache.commons.io.IOUtils;
 import org.gngtree.formats.storage.SourceException;
 import org.jspecify.annotations.Nullable;
 
-/** Records a failure of the storage, for jHDF, which replaces some exceptions without keeping them as the cause. */
+/**
+ * The channel that jHDF reads. A read fills its buffer or fails, because jHDF continues a short read at the position of
+ * its first byte. A failure of the storage is recorded, because jHDF replaces some exceptions without keeping the cause.
+ */
 final class MonitoredChannel implements SeekableByteChannel {
     private final SeekableByteChannel channel;
     private @Nullable SourceException sourceFailure;
@@ -24,7 +28,9 @@ final class MonitoredChannel implements SeekableByteChannel {
     @Override
     public int read(ByteBuffer destination) throws IOException {
         try {
-            return channel.read(destination);
+            int byteCount = destination.remaining();
+            IOUtils.readFully(channel, destination);
+            return byteCount;
         } catch (SourceException exception) {
             sourceFailure = exception;
             throw exception;

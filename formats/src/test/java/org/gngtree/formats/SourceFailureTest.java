@@ -4,15 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.commons.io.function.IOBiConsumer;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.gngtree.formats.storage.SourceException;
@@ -59,7 +54,7 @@ class SourceFailureTest {
         GzipMembersTest.appendMember(file, "0.5,1.5");
         long secondMemberOffset = Files.size(file);
         GzipMembersTest.appendMember(file, "2.5,3.5");
-        InputFile input = interceptReads(LocalFile.describeFile(file), (channel, destination) -> {
+        InputFile input = InterceptedFile.interceptReads(LocalFile.describeFile(file), (channel, destination) -> {
             if (channel.position() == secondMemberOffset) {
                 throw new SourceException("the endpoint did not reply");
             }
@@ -72,32 +67,10 @@ class SourceFailureTest {
 
     private static InputFile limitReads(InputFile file, int readCount) {
         AtomicInteger remainingCount = new AtomicInteger(readCount);
-        return interceptReads(file, (_, _) -> {
+        return InterceptedFile.interceptReads(file, (_, _) -> {
             if (remainingCount.getAndDecrement() <= 0) {
                 throw new SourceException("the endpoint did not reply");
             }
         });
-    }
-
-    private static InputFile interceptReads(InputFile file, IOBiConsumer<SeekableByteChannel, ByteBuffer> beforeRead) {
-        return createProxy(InputFile.class, (_, method, arguments) -> {
-            Object result = method.invoke(file, arguments);
-            return result instanceof SeekableByteChannel channel ? interceptReads(channel, beforeRead) : result;
-        });
-    }
-
-    private static SeekableByteChannel interceptReads(
-            SeekableByteChannel channel, IOBiConsumer<SeekableByteChannel, ByteBuffer> beforeRead) {
-        return createProxy(SeekableByteChannel.class, (_, method, arguments) -> {
-            if (method.getName().equals("read")) {
-                beforeRead.accept(channel, (ByteBuffer) arguments[0]);
-            }
-            return method.invoke(channel, arguments);
-        });
-    }
-
-    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-        return type.cast(
-                Proxy.newProxyInstance(SourceFailureTest.class.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

@@ -1,0 +1,17 @@
+# K34: short reads stored wrong HDF5 rows
+
+**Found by** independent model testers (formats, clients).
+
+**How it showed.** A 50,000 x 64 file written with `chunks=True` and imported with `--on-workers` or from S3 gave exit status 0
+and 34,955 wrong rows. Fixed-length labels were wrong too, valid gzip and LZF files were called damaged, and a file that was
+cut inside its last chunk was accepted from a local path.
+
+**Cause.** `RangeChannel` returns a short read at the end of its cached range, and every channel does at the end of a file.
+jHDF 0.13.0 repeats a short read at the position of its first byte, so the rest of the buffer receives the same bytes again.
+
+**Fix.** `MonitoredChannel.read` fills the buffer or throws `EOFException`. The other readers already loop.
+
+**Cost.** None.
+
+**Test.** `ShortReadTest` reads every format with at most 1, 7 and 100 bytes per read, and cut at lengths throughout the file.
+Without the fix, four HDF5 files fail the first check and two the second. `formats_hdf5_short_read` passes its six cases.
