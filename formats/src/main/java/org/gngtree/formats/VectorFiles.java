@@ -147,7 +147,7 @@ public final class VectorFiles implements RowSource {
     private static List<VectorFile> omitEmptyFiles(List<VectorFile> files, ReadOptions options)
             throws InvalidVectorFileException {
         List<VectorFile> filesWithRows =
-                files.stream().filter(file -> file.dimension() > 0).toList();
+                files.stream().filter(file -> file.rowCount() > 0).toList();
         List<List<String>> knownNames = Stream.concat(
                         Stream.of(options.columnOrder(), options.listNamedColumns()),
                         filesWithRows.stream().map(VectorFile::columnNames))
@@ -165,10 +165,15 @@ public final class VectorFiles implements RowSource {
                         "has no rows: its only line holds no number and is not the header of the other files");
             }
         }
-        return filesWithRows;
+        return filesWithRows.isEmpty()
+                ? files.stream().filter(file -> file.dimension() > 0).toList()
+                : filesWithRows;
     }
 
-    /** Inspects several files at a time, and omits the files without rows, which Spark often writes. */
+    /**
+     * Inspects several files at a time, and omits the files without rows, which Spark often writes. If no file has rows,
+     * returns the empty arrays, which still have a dimension.
+     */
     public static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
         try {
             List<VectorFile> files = inputs.stream()

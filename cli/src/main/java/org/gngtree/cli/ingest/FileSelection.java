@@ -43,9 +43,11 @@ final class FileSelection {
             }
         }
         for (VectorFile file : VectorFiles.inspectFiles(List.copyOf(unmatchedInputs.values()), options)) {
-            knownFiles
-                    .findByRows(file)
-                    .ifPresentOrElse(known -> recordSkip(file.input(), known), () -> newFiles.add(file));
+            if (file.rowCount() > 0) {
+                knownFiles
+                        .findByRows(file)
+                        .ifPresentOrElse(known -> recordSkip(file.input(), known), () -> newFiles.add(file));
+            }
         }
         if (presentCount > 0) {
             messages.add("skipped %d of %d files, which dataset %s already holds"
