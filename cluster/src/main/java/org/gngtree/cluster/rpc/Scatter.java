@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The items are grouped by their first replica. When the call of a group fails or is slow, substitute groups on the
  * next replicas race against it, and the group is covered either by its own reply or by the replies of all its
- * substitutes. The delivered replies therefore cover every item exactly once, even if each one aggregates many items.
+ * substitutes. If the call's error may concern a single item, its halves on the same node are the substitutes, at the
+ * latest once one on another node has failed. The delivered replies therefore cover every item exactly once, even if each one aggregates many items.
  *
  * @param <I> the item type
  * @param <R> the reply type
@@ -179,6 +180,9 @@ public final class Scatter<I, R> {
         private final Set<String> excludedNodes;
         private final @Nullable Group parent;
 
+        /** Whether this group is a half of its parent, on the same node. */
+        private final boolean isHalf;
+
         /** Completes with the call, but does not retain its reply. */
         private CompletableFuture<?> callEnd = new CompletableFuture<>();
 
@@ -193,6 +197,7 @@ public final class Scatter<I, R> {
         private final List<R> substituteReplies = new ArrayList<>();
         private int pendingSubstituteCount;
         private boolean isSubstituted;
+        private boolean isBisected;
         private boolean hasFailedSubstitute;
         private boolean isCovered;
         private @Nullable ApiException callError;
@@ -207,10 +212,20 @@ public final class Scatter<I, R> {
             this.items = items;
             this.excludedNodes = excludedNodes;
             this.parent = parent;
+            this.isHalf = parent != null && parent.isBisected;
         }
 
         boolean isNeeded() {
-            return !isCovered && (parent == null || parent.isNeeded());
+            return !isCovered && (parent == null || (isHalf == parent.isBisected && parent.isNeeded()));
+        }
+
+        /** Returns whether the call has failed with an error that may concern a single one of several items. */
+        boolean canBeBisected() {
+            return !isBisected
+                    && items.size() > 1
+                    && callError != null
+                    && !Rpc.isUnreachable(callError)
+                    && callError.getCode() != ErrorCode.OVERLOADED;
         }
     }
 
@@ -329,8 +344,7 @@ public final class Scatter<I, R> {
                 return;
             }
             group.callError = error;
-            boolean mayConcernOneItem = !Rpc.isUnreachable(error) && error.getCode() != ErrorCode.OVERLOADED;
-            if (!group.isSubstituted && group.items.size() > 1 && mayConcernOneItem) {
+            if (!group.isSubstituted && group.canBeBisected()) {
                 bisectGroup(group);
             } else if (!group.isSubstituted
                     && error.getCode() == ErrorCode.OVERLOADED
@@ -349,10 +363,13 @@ public final class Scatter<I, R> {
             return refusingNodes.size() <= MAX_FAULTY_NODE_COUNT || substituteBudget.getAsBoolean();
         }
 
-        /** Retries both halves on the same node, since its error may concern a single item, such as a corrupt file. */
+        /** Retries both halves on the same node, since its error may concern a single item, such as a corrupt file. Discards other substitutes. */
         private void bisectGroup(Group group) {
             int middle = group.items.size() / 2;
             group.isSubstituted = true;
+            group.isBisected = true;
+            group.hasFailedSubstitute = false;
+            group.substituteReplies.clear();
             group.pendingSubstituteCount = 2;
             startGroup(new Group(group.node, group.items.subList(0, middle), group.excludedNodes, group));
             startGroup(
@@ -372,6 +389,10 @@ public final class Scatter<I, R> {
         private void propagateFailure(Group group) {
             ApiException error = group.callError;
             if (error == null || !group.hasFailedSubstitute) {
+                return;
+            }
+            if (group.canBeBisected()) {
+                bisectGroup(group);
                 return;
             }
             // That a node is unreachable does not explain why its substitutes failed.

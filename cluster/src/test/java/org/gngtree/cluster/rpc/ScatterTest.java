@@ -19,6 +19,8 @@ import org.gngtree.cluster.system.SystemScheduler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Item i has replicas on nodes i, i + 1 and i + 2, modulo 5. A reply lists the items that it covers. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -67,6 +69,34 @@ class ScatterTest {
                     }
                 }))
                 .isEqualTo(ITEMS);
+    }
+
+    /** Only node "a" can serve "x", and only node "b" can serve "y". The first call on "a" fails for "y" after it was hedged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void bisectsACallThatFailsAfterItWasHedged(boolean substituteFailsFirst) {
+        CompletableFuture<List<String>> hedgedCall = new CompletableFuture<>();
+        ApiException damage = new ApiException(ErrorCode.UNAVAILABLE, "damaged");
+        Scatter<String, List<String>> scatter = new Scatter<>(
+                (node, items) -> {
+                    if (items.size() == 2) {
+                        return hedgedCall;
+                    }
+                    if (node.equals(substituteFailsFirst ? "b" : "down")) {
+                        hedgedCall.completeExceptionally(damage);
+                    }
+                    if (node.equals("down")) {
+                        return CompletableFuture.failedFuture(createUnreachableError());
+                    }
+                    return node.equals("a") && items.contains("y")
+                            ? CompletableFuture.failedFuture(damage)
+                            : CompletableFuture.completedFuture(items);
+                },
+                scheduler,
+                POLICY,
+                item -> List.of("a", item.equals("x") ? "down" : "b"));
+
+        assertThat(scatter.collectReplies(List.of("x", "y"))).containsExactlyInAnyOrder(List.of("x"), List.of("y"));
     }
 
     @Test
