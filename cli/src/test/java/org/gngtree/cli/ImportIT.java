@@ -14,12 +14,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
+import org.gngtree.api.OpenImport;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.ClientOptions;
@@ -315,8 +317,17 @@ class ImportIT {
                 .contains("second.fbin is not within the worker's GNGTREE_IMPORT_SOURCES");
         InputFile unreliable = new InterceptedFile(LocalFile.describeFile(forbidden), () -> {
             try (GngTreeClient client = createClient()) {
-                if (!client.listImports().isEmpty()) {
-                    throw new UncheckedIOException(new SourceException("no reply"));
+                // The error cancels the uploads in flight, so it waits for the first stored chunk.
+                while (true) {
+                    Optional<OpenImport> open = client.listImports().stream()
+                            .filter(status -> status.dataset().equals("resumed"))
+                            .findAny();
+                    if (open.isEmpty()) {
+                        return;
+                    }
+                    if (open.get().storedRowCount() > 0) {
+                        throw new UncheckedIOException(new SourceException("no reply"));
+                    }
                 }
             }
         });

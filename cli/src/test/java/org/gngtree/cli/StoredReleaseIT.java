@@ -68,14 +68,25 @@ class StoredReleaseIT {
             "--file",
             getQueryFile().toString()
         };
-        Process process = new ProcessBuilder(
-                        Stream.concat(Stream.of(launcher.script().toString()), Stream.of(arguments))
-                                .toList())
-                .start();
-        try {
-            waitUntil("a row file appears", () -> hasFile("rows-", LOCAL_DIRECTORIES));
-        } finally {
-            process.destroyForcibly().waitFor();
+        boolean needsConversion = hasFile("shard-", LOCAL_DIRECTORIES);
+        for (int attemptCount = 1; ; attemptCount++) {
+            Process process = new ProcessBuilder(
+                            Stream.concat(Stream.of(launcher.script().toString()), Stream.of(arguments))
+                                    .toList())
+                    .start();
+            try {
+                waitUntil("a row file appears", () -> hasFile("rows-", LOCAL_DIRECTORIES));
+            } finally {
+                process.destroyForcibly().waitFor();
+            }
+            if (!needsConversion || hasFile("shard-", LOCAL_DIRECTORIES)) {
+                break;
+            }
+            assertThat(attemptCount).as("attempts to interrupt the conversion").isLessThan(20);
+            for (Path file : DurableFiles.listDirectory(directory.resolve("index"))) {
+                Files.delete(file);
+            }
+            unpackArchive(archive);
         }
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Callable<CommandResult> query = () -> launcher.runCommand((Object[]) arguments);

@@ -62,8 +62,10 @@ class SlowClientTest {
 
             assertProblem(fixture.sendRequest(UPLOAD, "1234"), ErrorCode.OVERLOADED, "concurrent chunk uploads");
 
+            // The lag starts at the server's first read, which may be late, so a later refusal may be the one that
+            // disconnects.
+            waitUntil(() -> fixture.sendRequest(UPLOAD, "1234").statusCode() == 204);
             waitUntil(() -> sumReservedBytes(fixture) == 0);
-            assertThat(fixture.sendRequest(UPLOAD, "1234").statusCode()).isEqualTo(204);
         }
     }
 

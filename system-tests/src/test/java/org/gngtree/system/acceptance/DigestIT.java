@@ -6,6 +6,8 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.system.check.FileTrees;
@@ -98,14 +100,9 @@ class DigestIT {
                         .findFirst()
                         .orElseThrow();
                 String endpoint = cluster.getEndpoints().getLast();
-                String path = "/v1/builds/" + submitBuild(probe, endpoint);
-                JsonNode running = awaitBuild(
-                        probe,
-                        endpoint,
-                        path,
-                        build -> build.required("progress").asDouble() > 0);
+                String path =
+                        Waiting.waitForValue("a build that is seen at work", () -> tryStartBuild(probe, endpoint));
                 ProcessHandle.of(victim.required("pid").asLong()).orElseThrow().destroyForcibly();
-                assertThat(running.required("state").asString()).isEqualTo("running");
 
                 JsonNode last = awaitBuild(
                         probe,
@@ -117,6 +114,18 @@ class DigestIT {
                         .isEqualTo(expectedDigest);
             }
         }
+    }
+
+    /** Submits a build, and returns its path once it has progress, unless it has built all its shards by then. */
+    private static Optional<String> tryStartBuild(ApiProbe probe, String endpoint) throws Exception {
+        String path = "/v1/builds/" + submitBuild(probe, endpoint);
+        JsonNode build = awaitBuild(
+                probe, endpoint, path, status -> status.required("progress").asDouble() > 0);
+        assertThat(build.required("state").asString()).isIn("running", "committed");
+        return Set.of("scan", "train", "partition", "shards")
+                        .contains(build.required("phase").asString())
+                ? Optional.of(path)
+                : Optional.empty();
     }
 
     private static String submitBuild(ApiProbe probe, String endpoint) throws InterruptedException {

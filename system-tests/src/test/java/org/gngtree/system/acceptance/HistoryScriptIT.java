@@ -32,6 +32,12 @@ class HistoryScriptIT {
 
     @Test
     void recordsAndChecksRebuildThatLosesWorker() throws Exception {
+        Waiting.waitUntil("a kill before the commit", HistoryScriptIT::checkRebuildWithKill);
+    }
+
+    /** Records and checks a rebuild, and returns whether the worker was killed before the recorder saw the commit. */
+    private static boolean checkRebuildWithKill() throws Exception {
+        boolean wasKilledDuringBuild;
         Path directory = TestDirectories.createRunDirectory("history_script_rebuild");
         Path history = directory.resolve("history.jsonl");
         Path log = directory.resolve("recorder.log");
@@ -57,9 +63,7 @@ class HistoryScriptIT {
             try {
                 Waiting.waitUntil("the submission", () -> Files.readString(log).contains("submitted build"));
                 ProcessHandle.of(workerPid).orElseThrow().destroyForcibly();
-                assertThat(Files.readString(log))
-                        .as("the recorder's log at the kill")
-                        .doesNotContain("phase committed");
+                wasKilledDuringBuild = !Files.readString(log).contains("phase committed");
                 assertThat(recorder.waitFor(Waiting.TIMEOUT))
                         .as("the recorder ends")
                         .isTrue();
@@ -70,5 +74,6 @@ class HistoryScriptIT {
         }
         assertThat(SCRIPT.runCommand("check", history, "--available=0:9999999999"))
                 .endsWith("PASSED\n");
+        return wasKilledDuringBuild;
     }
 }
