@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.gngtree.api.ApiJson;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.console.ProgressRowSource;
@@ -58,10 +59,10 @@ final class LocalCommands {
                 new TreeParameters(tree.seed, tree.leafSize),
                 outputDirectory,
                 resolveThreadCount(threadCount),
-                Runtime.getRuntime().maxMemory() / 2);
-        if (!rows.getColumnNames().isEmpty()) {
-            ApiJson.MAPPER.writeValue(outputDirectory.resolve(COLUMN_NAMES_FILE), rows.getColumnNames());
-        }
+                Runtime.getRuntime().maxMemory() / 2,
+                rows.getColumnNames().isEmpty()
+                        ? Map.of()
+                        : Map.of(COLUMN_NAMES_FILE, ApiJson.MAPPER.writeValueAsBytes(rows.getColumnNames())));
         console.printResult(new BuildResult(result, (System.nanoTime() - startNanos) / 1e9));
     }
 

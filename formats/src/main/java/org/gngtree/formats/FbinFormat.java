@@ -6,9 +6,9 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.gngtree.core.data.RowSource;
+import org.gngtree.core.io.DurableFiles;
 
 /** The {@code .fbin} format: uint32 row count, uint32 dimension, then float32 rows, all little-endian. {@code .u8bin} and {@code .i8bin} have rows of bytes instead. */
 public final class FbinFormat {
@@ -38,7 +38,7 @@ public final class FbinFormat {
                 // Without the fsync, a power loss can leave a file of the right size whose rows read as zeros.
                 channel.force(false);
             }
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.renameFile(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,8 +19,24 @@ public final class DurableFiles {
         Path temporaryFile = file.resolveSibling("partial-" + file.getFileName());
         Files.write(temporaryFile, content);
         syncPath(temporaryFile);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        syncPath(file.resolveSibling("."));
+        renameFile(temporaryFile, file);
+    }
+
+    /** Renames a file or a directory atomically. The caller has fsynced its content. */
+    public static void renameFile(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(target.resolveSibling("."));
+    }
+
+    /** Creates {@code directory} and its missing ancestors with {@code attributes}. */
+    public static void createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent == null || Files.isDirectory(directory)) {
+            return;
+        }
+        createDirectories(parent, attributes);
+        Files.createDirectories(directory, attributes);
+        syncPath(parent);
     }
 
     /** Fsyncs a file or a directory. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
@@ -43,14 +44,27 @@ public final class LocalBuilder {
         this.directory = directory;
     }
 
+    /** Builds an index without metadata files. */
+    public static LocalBuildResult build(
+            RowSource source, TreeParameters parameters, Path outputDirectory, int threadCount, long memoryBytes)
+            throws IOException {
+        return build(source, parameters, outputDirectory, threadCount, memoryBytes, Map.of());
+    }
+
     /**
      * Builds the index of {@code source}. It appears in {@code outputDirectory} completely or not at all.
      *
      * @param outputDirectory must be absent or empty
      * @param memoryBytes the heap that the build may use; larger input is read once per pass and spilled to disk
+     * @param metadataFiles the contents, by file name, of further files that must appear together with the index
      */
     public static LocalBuildResult build(
-            RowSource source, TreeParameters parameters, Path outputDirectory, int threadCount, long memoryBytes)
+            RowSource source,
+            TreeParameters parameters,
+            Path outputDirectory,
+            int threadCount,
+            long memoryBytes,
+            Map<String, byte[]> metadataFiles)
             throws IOException {
         if (threadCount < 1) {
             throw new IllegalArgumentException("thread count must be at least 1, got " + threadCount);
@@ -79,6 +93,9 @@ public final class LocalBuilder {
             double shardNanos = (System.nanoTime() - shardStartNanos) * computeConstructionShare(shards);
             TaskPool.awaitAll(shards.stream().map(ShardResult::sync).toList());
             Manifest manifest = builder.writeManifest(limits.shardRowCount(), shards);
+            for (Map.Entry<String, byte[]> file : metadataFiles.entrySet()) {
+                DurableFiles.writeFile(staging.getPath().resolve(file.getKey()), file.getValue());
+            }
             staging.publish();
             return new LocalBuildResult(
                     manifest.getTreeDigest(),

@@ -4,7 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.Objects;
 import org.gngtree.core.io.DurableFiles;
 
 /** A temporary directory beside the output directory, which becomes the output in one rename or is deleted on close. */
@@ -24,7 +24,8 @@ final class StagingDirectory implements Closeable {
         this.outputDirectory = exists
                 ? outputDirectory.toRealPath()
                 : outputDirectory.toAbsolutePath().normalize();
-        Path parent = Files.createDirectories(this.outputDirectory.getParent());
+        Path parent = Objects.requireNonNull(this.outputDirectory.getParent());
+        DurableFiles.createDirectories(parent);
         if (exists && !Files.getFileStore(this.outputDirectory).equals(Files.getFileStore(parent))) {
             throw new IOException("output " + outputDirectory
                     + " is a mount point, which the final rename cannot replace; choose a directory inside it");
@@ -41,8 +42,7 @@ final class StagingDirectory implements Closeable {
     /** Renames this directory to the output directory. The rename fails if that has become non-empty. */
     void publish() throws IOException {
         DurableFiles.syncPath(path);
-        Files.move(path, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(outputDirectory.resolveSibling("."));
+        DurableFiles.renameFile(path, outputDirectory);
     }
 
     @Override

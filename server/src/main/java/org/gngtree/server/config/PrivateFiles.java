@@ -3,7 +3,6 @@ package org.gngtree.server.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import org.gngtree.core.io.DurableFiles;
@@ -14,14 +13,8 @@ public final class PrivateFiles {
 
     /** Creates {@code directory} and its missing ancestors with mode 0700. Existing directories keep their mode. */
     public static void createDirectories(Path directory) throws IOException {
-        Path parent = directory.toAbsolutePath().getParent();
-        if (parent == null || Files.isDirectory(directory)) {
-            return;
-        }
-        createDirectories(parent);
-        Files.createDirectories(
+        DurableFiles.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        DurableFiles.syncPath(parent);
     }
 
     /** Creates or replaces {@code file} atomically, with mode 0600. */
@@ -36,10 +29,9 @@ public final class PrivateFiles {
         try {
             Files.writeString(temporaryFile, text);
             DurableFiles.syncPath(temporaryFile);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.renameFile(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        DurableFiles.syncPath(directory);
     }
 }
