@@ -137,7 +137,7 @@ public record QueryRequest(
                 newPlan);
     }
 
-    private static double[] toDoubles(float[] values) {
+    static double[] toDoubles(float[] values) {
         double[] doubles = new double[values.length];
         Arrays.setAll(doubles, index -> values[index]);
         return doubles;
