@@ -4,9 +4,13 @@ channels:
   - conda-forge
 dependencies:
   - python=3.13
+  - h5py
+  - hdf5plugin
   - mypy=1.20
   - numpy
+  - pandas
   - pip
+  - pyarrow
   - pytest
   - ruff=0.16
   - setuptools>=70.1

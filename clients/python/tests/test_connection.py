@@ -19,6 +19,7 @@ import urllib3
 from numpy.testing import assert_array_equal
 
 import gngtree
+from gngtree._generations import KnownGenerations
 from gngtree._request import Request
 
 
@@ -264,6 +265,18 @@ def test_reads_name_the_newest_generation_that_the_client_has_seen(cluster, new_
         observe_dataset()
         assert handle.get_row(0) == [3]
         assert spy.call_args.args[0].path.endswith(f"?known_generation={generation}")
+
+
+def test_delayed_reply_does_not_undo_a_second_deletion():
+    generations = KnownGenerations()
+    generations.record_deletion("d")
+    delayed = generations.get_snapshot()
+
+    generations.record_deletion("d")
+    after_deletion = generations.get_snapshot()
+    generations.record_reply("d", 4, delayed)
+
+    assert generations.get_snapshot() == after_deletion
 
 
 def test_waiting_ends_at_the_timeout_or_on_cancellation(cluster, client, new_dataset):

@@ -99,23 +99,6 @@ def test_build_status_and_listings(client, new_dataset):
         new_dataset.get_status()
 
 
-class DataFrame(list):
-    """Rows with the `columns` attribute of pandas and Polars."""
-
-    def __init__(self, **values):
-        super().__init__([list(values.values())])
-        self.columns = list(values)
-
-
-def test_data_frame_with_permuted_columns_is_refused(new_dataset):
-    assert new_dataset.import_rows(DataFrame(x=1, y=2)).column_names == ("x", "y")
-
-    with pytest.raises(gngtree.ApiError, match="axis 0 is 'y' in the import, but 'x'"):
-        new_dataset.import_rows(DataFrame(y=4, x=3))
-
-    assert new_dataset.import_rows(DataFrame(x=3, y=4)).row_count == 2
-
-
 def test_all_imports_of_a_dataset_are_normalized_or_none(client, new_dataset):
     assert new_dataset.import_rows([[3, 4]], normalize=True).normalized
 

@@ -14,7 +14,18 @@ def check_array(name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDAr
     if array.ndim not in allowed_axis_counts or array.shape[-1] == 0:
         shapes = " or ".join(("(dimension,)", "(count, dimension)")[count - 1] for count in allowed_axis_counts)
         raise ValueError(f"{name} must have shape {shapes} with dimension >= 1, got {array.shape}")
+    _check_unmasked(name, values)
     return array
+
+
+def _check_unmasked(name: str, values: ArrayLike) -> None:
+    """Raises ValueError for a masked element, whose hidden value `np.asarray` would expose."""
+    parts = enumerate(values) if isinstance(values, list | tuple) else [(None, values)]
+    for row, part in parts:
+        if isinstance(part, np.ma.MaskedArray) and np.ma.is_masked(part):
+            index = np.argwhere(np.ma.getmaskarray(part))[0].tolist()
+            position = ", ".join(map(str, index if row is None else [row, *index]))
+            raise ValueError(f"{name}[{position}] is masked; fill in the missing values, or omit their rows")
 
 
 def round_to_float32(name: str, array: NDArray[Any], first_row: int = 0) -> NDArray[np.float32]:
@@ -35,14 +46,3 @@ def normalize_rows(rows: NDArray[np.float32], first_row: int) -> NDArray[np.floa
     if not lengths.all():
         raise ValueError(f"rows[{first_row + lengths.argmin()}] is a zero vector, which cannot be normalized")
     return round_to_float32("rows", rows / lengths)
-
-
-def get_column_names(rows: ArrayLike) -> list[str]:
-    """Returns the names of a data frame that has several named columns, and otherwise an empty list."""
-    names = list(getattr(rows, "columns", ()))
-    return names if len(names) > 1 and all(isinstance(name, str) for name in names) else []
-
-
-def encode_vector(name: str, values: ArrayLike) -> list[float]:
-    coordinates: list[float] = round_to_float32(name, check_array(name, values, 1)).tolist()
-    return coordinates

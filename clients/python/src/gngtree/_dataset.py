@@ -8,7 +8,8 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._arrays import check_array, encode_vector, get_column_names, round_to_float32
+from ._arrays import check_array, round_to_float32
+from ._columns import find_axis_order, get_column_names, has_default_names
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
@@ -37,6 +38,7 @@ class Dataset:
     Every search is exact and is answered by one version of the index, however many requests it takes. `version`
     selects that version, and `min_version` is the oldest one that may answer; the default is the latest one.
     Coordinates are rounded to float32, and distances are squared Euclidean distances in float64.
+    The columns of a data frame and the elements of a Series are matched to the dataset's column names.
     """
 
     def __init__(self, caller: FailoverCaller, generations: KnownGenerations, name: str) -> None:
@@ -75,15 +77,22 @@ class Dataset:
 
         Args:
             rows: An array of shape (count, dimension). It is read chunk by chunk, so a memory map may exceed memory.
-                A data frame is refused if the dataset has its column names in another order.
+                A data frame is refused if the dataset has its column names in another order, or only some of them.
             labels: One string per row, which searches return beside the ids.
             file_name: The name under which `list_files` shows these rows.
             normalize: Whether to scale each row to length 1. All imports of a dataset must agree.
             allow_rounding: Whether to accept an axis whose distinct values collapse in float32, as timestamps do.
         """
+        array, column_names = check_array("rows", rows, 2), get_column_names(rows)
+        axis_order = None
+        with suppress(NotFoundError):
+            axis_order = self._fetch_axis_order("rows", column_names)
+        # The cluster stores the names of the first import that has any, and refuses permuted ones.
+        if axis_order is None and has_default_names(column_names):
+            column_names = []
         snapshot = self._generations.get_snapshot()
-        options = ImportOptions(file_name, get_column_names(rows), normalize, allow_rounding)
-        status = import_rows(self._caller, self._path, check_array("rows", rows, 2), labels, options)
+        options = ImportOptions(file_name, column_names, normalize, allow_rounding)
+        status = import_rows(self._caller, self._path, array, labels, options)
         self._generations.record_reply(self.name, status.generation, snapshot)
         return status
 
@@ -123,7 +132,7 @@ class Dataset:
         k = operator.index(k)
         if not 1 <= k <= MAX_K:
             raise ValueError(f"k must be between 1 and {MAX_K}, got {k}")
-        vectors = round_to_float32("queries", check_array("queries", queries, 1, 2))
+        vectors = self._convert_coordinates("queries", queries, 1, 2)
         matrix = np.atleast_2d(vectors)
         version_fields: JsonObject = {"version": version, "min_version": min_version}
         answers = collect_hits(lambda: iterate_neighbors(self._send_query, matrix, k, version_fields))
@@ -169,7 +178,9 @@ class Dataset:
         min_version: int | None = None,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_radius` in pages of ascending id ranges. Only the first page can be empty."""
-        query = {"type": "radius", "vector": encode_vector("vector", vector)} | _encode_radius(radius, squared_radius)
+        query = {"type": "radius", "vector": self._encode_vector("vector", vector)} | _encode_radius(
+            radius, squared_radius
+        )
         return iterate_pages(self._send_query, query, page_size, {"version": version, "min_version": min_version})
 
     def iterate_box_pages(
@@ -182,20 +193,38 @@ class Dataset:
         min_version: int | None = None,
     ) -> Iterator[Hits]:
         """Yields the hits of `search_box` in pages of ascending id ranges. Only the first page can be empty."""
-        query = {"type": "box", "lower": encode_vector("lower", lower), "upper": encode_vector("upper", upper)}
+        query = {
+            "type": "box",
+            "lower": self._encode_vector("lower", lower),
+            "upper": self._encode_vector("upper", upper),
+        }
         return iterate_pages(self._send_query, query, page_size, {"version": version, "min_version": min_version})
 
     def get_row(self, row_id: int) -> NDArray[np.float32]:
         """Returns the stored vector of a row. The row need not be indexed yet."""
         snapshot = self._generations.get_snapshot()
-        query_string = f"?known_generation={snapshot[self.name]}" if self.name in snapshot else ""
+        generation = snapshot.get_generation(self.name)
+        query_string = "" if generation is None else f"?known_generation={generation}"
         reply = self._caller.execute_request(Request("GET", f"{self._path}/rows/{row_id:d}{query_string}"))
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return np.array(reply["vector"], dtype=np.float32)
 
+    def _fetch_axis_order(self, name: str, column_names: list[str]) -> list[int] | None:
+        return find_axis_order(name, column_names, self.get_status().column_names) if column_names else None
+
+    def _convert_coordinates(self, name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[np.float32]:
+        """Returns the coordinates of queries in the order of the dataset's axes."""
+        array = round_to_float32(name, check_array(name, values, *allowed_axis_counts))
+        axis_order = self._fetch_axis_order(name, get_column_names(values))
+        return array if axis_order is None else array[..., axis_order]
+
+    def _encode_vector(self, name: str, values: ArrayLike) -> list[float]:
+        coordinates: list[float] = self._convert_coordinates(name, values, 1).tolist()
+        return coordinates
+
     def _send_query(self, suffix: str, fields: JsonObject) -> JsonObject:
         snapshot = self._generations.get_snapshot()
-        body = encode_json(fields | {"known_generation": snapshot.get(self.name)})
+        body = encode_json(fields | {"known_generation": snapshot.get_generation(self.name)})
         reply = self._caller.execute_request(Request("POST", self._path + suffix, body))
         self._generations.record_reply(self.name, reply.get("answers", [reply])[0]["generation"], snapshot)
         return reply

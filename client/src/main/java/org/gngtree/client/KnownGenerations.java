@@ -12,14 +12,14 @@ final class KnownGenerations {
     /** Exceeds every generation, so a node asks the leader for the current one. */
     private static final long AFTER_DELETION = Long.MAX_VALUE;
 
-    /** The generation in a status from release 0.1.0, which refuses a request with {@code known_generation}. */
-    private static final long NOT_REPORTED = 0;
+    private volatile Map<String, Entry> entries = Map.of();
 
-    private volatile Map<String, Long> generations = Map.of();
+    /** The {@code changeCount} distinguishes two deletions, which store the same {@code generation}. */
+    private record Entry(long generation, long changeCount) {}
 
     /** Returns the state before a request is sent, through which its reply is recorded. */
     Snapshot takeSnapshot() {
-        return new Snapshot(generations);
+        return new Snapshot(entries);
     }
 
     void recordDeletion(String dataset) {
@@ -27,25 +27,26 @@ final class KnownGenerations {
     }
 
     private synchronized void putGeneration(String dataset, long generation) {
-        Map<String, Long> changed = new HashMap<>(generations);
-        changed.put(dataset, generation);
-        generations = changed;
+        Map<String, Entry> changed = new HashMap<>(entries);
+        changed.compute(dataset, (name, old) -> new Entry(generation, old == null ? 0 : old.changeCount + 1));
+        entries = changed;
     }
 
     final class Snapshot {
-        private final Map<String, Long> initialGenerations;
+        private final Map<String, Entry> initialEntries;
 
-        private Snapshot(Map<String, Long> initialGenerations) {
-            this.initialGenerations = initialGenerations;
+        private Snapshot(Map<String, Entry> initialEntries) {
+            this.initialEntries = initialEntries;
         }
 
         /** Returns the greater of the known generation and the caller's {@code requested} one, if either exists. */
         @Nullable
         Long resolveGeneration(String dataset, @Nullable Long requested) {
-            Long known = initialGenerations.get(dataset);
-            return known == null || known == NOT_REPORTED || (requested != null && requested > known)
-                    ? requested
-                    : known;
+            Entry known = initialEntries.get(dataset);
+            if (known == null || (requested != null && requested > known.generation)) {
+                return requested;
+            }
+            return known.generation;
         }
 
         /**
@@ -53,12 +54,14 @@ final class KnownGenerations {
          * a deletion has been recorded since.
          */
         void recordReply(String dataset, @Nullable Long generation) {
-            if (generation == null || generation.equals(generations.get(dataset))) {
+            if (generation == null) {
                 return;
             }
             synchronized (KnownGenerations.this) {
-                Long current = generations.get(dataset);
-                if (current == null || generation > current || current.equals(initialGenerations.get(dataset))) {
+                Entry current = entries.get(dataset);
+                if (current == null
+                        || generation > current.generation
+                        || (generation < current.generation && current.equals(initialEntries.get(dataset)))) {
                     putGeneration(dataset, generation);
                 }
             }

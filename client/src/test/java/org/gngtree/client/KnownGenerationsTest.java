@@ -50,11 +50,15 @@ class KnownGenerationsTest {
     }
 
     @Test
-    void statusWithoutGenerationLeavesItUnknown() {
-        KnownGenerations known = new KnownGenerations();
-        known.takeSnapshot().recordReply("prints", 0L);
+    void delayedReplyDoesNotUndoASecondDeletion() {
+        KnownGenerations generations = new KnownGenerations();
+        generations.recordDeletion("d");
+        KnownGenerations.Snapshot delayed = generations.takeSnapshot();
 
-        assertThat(known.takeSnapshot().resolveGeneration("prints", null)).isNull();
+        generations.recordDeletion("d");
+        delayed.recordReply("d", 4L);
+
+        assertThat(generations.takeSnapshot().resolveGeneration("d", null)).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

@@ -1,0 +1,93 @@
+"""Data frames, masked arrays and single values on a real cluster."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import gngtree
+
+
+def create_frame(names, values=(1.5, 2.5, 3.5)):
+    return pd.DataFrame([values], columns=names)
+
+
+@pytest.mark.parametrize(
+    "names", [["x", "y", "z"], [400, 500, 600], pd.MultiIndex.from_tuples([("a", "min"), ("a", "max"), ("b", "min")])]
+)
+def test_data_frame_with_permuted_columns_is_refused(new_dataset, names):
+    frame = create_frame(names)
+    assert new_dataset.import_rows(frame).column_names == tuple(map(str, names))
+
+    with pytest.raises(gngtree.ApiError) as refusal:
+        new_dataset.import_rows(frame.iloc[:, ::-1])
+
+    assert f"axis 0 is '{names[2]}' in the import, but '{names[0]}'" in str(refusal.value)
+    assert new_dataset.import_rows(frame).row_count == 2
+
+
+@pytest.mark.parametrize("convert", [pa.Table.from_pandas, pa.RecordBatch.from_pandas])
+def test_arrow_table_with_permuted_columns_is_refused(new_dataset, convert):
+    new_dataset.import_rows(convert(create_frame(["x", "y", "z"])))
+
+    with pytest.raises(gngtree.ApiError, match="axis 0 is 'z' in the import, but 'x'"):
+        new_dataset.import_rows(convert(create_frame(["z", "y", "x"])))
+
+
+def test_partly_shared_names_are_refused_and_other_names_are_read_by_position(new_dataset):
+    new_dataset.import_rows(create_frame(["a", "b", "c"]))
+
+    with pytest.raises(ValueError, match="share only some names"):
+        new_dataset.import_rows(create_frame(["b", "a", "d"]))
+
+    for names in (["A", "B", "C"], ["x", "y", "column_names"], None):
+        new_dataset.import_rows(create_frame(names))
+    assert [new_dataset.get_row(row_id).tolist() for row_id in range(4)] == [[1.5, 2.5, 3.5]] * 4
+
+
+def test_permuted_default_names_are_refused(new_dataset):
+    frame = create_frame(None)
+    assert new_dataset.import_rows(frame).column_names == ()
+    with pytest.raises(ValueError, match="default column names"):
+        new_dataset.import_rows(frame[[2, 0, 1]])
+
+    new_dataset.delete()
+    new_dataset.import_rows(frame[[2, 0, 1]])
+    with pytest.raises(gngtree.ApiError, match="axis 0 is '0' in the import, but '2'"):
+        new_dataset.import_rows(frame)
+
+
+def test_named_query_coordinates_are_matched_to_the_axes(client, new_dataset):
+    frame = pd.DataFrame(np.eye(3), columns=["x", "y", "z"])
+    new_dataset.import_rows(frame)
+    client.wait_for_build(new_dataset.submit_build().id)
+    permuted = frame[["z", "x", "y"]]
+    series = permuted.iloc[0]
+
+    assert new_dataset.search(permuted, 1).ids.tolist() == [[0], [1], [2]]
+    assert new_dataset.search(series, 1).ids.tolist() == [0]
+    assert new_dataset.search_radius(series, 0).ids.tolist() == [0]
+    assert new_dataset.search_box(series, series).ids.tolist() == [0]
+    with pytest.raises(ValueError, match="share only some names"):
+        new_dataset.search(create_frame(["y", "x", "w"]), 1)
+
+
+def test_masked_values_are_refused(new_dataset):
+    rows = np.ma.masked_equal([[1.0, 2.0], [3.0, -9999.0]], -9999)
+
+    for values in (rows, list(rows)):
+        with pytest.raises(ValueError, match=r"rows\[1, 1\] is masked"):
+            new_dataset.import_rows(values)
+    with pytest.raises(ValueError, match=r"queries\[1\] is masked"):
+        new_dataset.search(rows[1], 1)
+
+    assert new_dataset.import_rows(rows[:1]).row_count == 1
+
+
+def test_row_is_read_back_without_double_rounding(client, new_dataset):
+    row = np.array([0x15AE43FD], np.uint32).view(np.float32)
+    new_dataset.import_rows([row])
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.get_row(0).tobytes() == row.tobytes()
+    assert new_dataset.search_radius(new_dataset.get_row(0), 0).ids.tolist() == [0]
