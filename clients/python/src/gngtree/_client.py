@@ -10,7 +10,7 @@ from ._failover import FailoverCaller
 from ._generations import KnownGenerations
 from ._http import HttpSender
 from ._records import Build, DatasetStatus, OpenImport, parse_build, parse_dataset_status, parse_open_import
-from ._request import Request
+from ._request import Request, create_write
 
 _BUILD_POLL_INTERVAL_SECONDS = 0.25
 
@@ -86,7 +86,7 @@ class Client:
 
     def abort_import(self, import_id: int) -> None:
         """Discards an unfinished import and frees its disk space."""
-        self._caller.execute_request(Request("DELETE", f"/imports/{import_id:d}"))
+        self._caller.execute_request(create_write("DELETE", f"/imports/{import_id:d}"))
 
     def get_build(self, build_id: int) -> Build:
         return parse_build(self._caller.execute_request(Request("GET", f"/builds/{build_id:d}")))
@@ -96,7 +96,7 @@ class Client:
         return [parse_build(build) for build in self._caller.execute_request(Request("GET", "/builds"))["builds"]]
 
     def cancel_build(self, build_id: int) -> Build:
-        return parse_build(self._caller.execute_request(Request("POST", f"/builds/{build_id:d}/cancel")))
+        return parse_build(self._caller.execute_request(create_write("POST", f"/builds/{build_id:d}/cancel")))
 
     def wait_for_build(
         self, build_id: int, *, timeout: float | None = None, on_progress: Callable[[Build], object] | None = None

@@ -5,7 +5,7 @@ import time
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
-from ._errors import UnavailableError
+from ._errors import ApiError, UnavailableError
 from ._http import ConnectionFailedError, HttpSender, NoReplyError
 from ._records import JsonObject
 from ._request import Request
@@ -48,6 +48,7 @@ class FailoverCaller:
         deadline = 0.0
         round_index = 0
         backoff_count = 0
+        has_unanswered_attempt = False
         while True:
             failover_timeout = self._failover_timeout * 2 ** min(round_index, _MAX_TIMEOUT_DOUBLINGS)
             for step in range(endpoint_count):
@@ -58,6 +59,7 @@ class FailoverCaller:
                     failure_messages[index] = error.detail
                     if not isinstance(error, ConnectionFailedError):
                         self._cluster_reached = True
+                        has_unanswered_attempt |= isinstance(error, NoReplyError)
                     if self._current_index == index:
                         self._current_index = (index + 1) % endpoint_count
                     if reported_error is None:
@@ -79,6 +81,13 @@ class FailoverCaller:
                         backoff_seconds = _INITIAL_BACKOFF_SECONDS * 2 ** min(backoff_count, max_doublings)
                         time.sleep(min(backoff_seconds * random.uniform(0.5, 1), max(0, deadline - time.monotonic())))
                         backoff_count += 1
+                except ApiError as error:
+                    is_write = "Idempotency-Key" in request.headers
+                    if error.code == "unauthenticated" and has_unanswered_attempt and is_write:
+                        # The cluster cannot record this refusal, and the silent node may accept other tokens.
+                        problem = "the outcome is unknown, because one attempt got no reply and the next was refused"
+                        raise UnavailableError("unavailable", f"{problem}: {error.detail}") from error
+                    raise
                 else:
                     self._cluster_reached = True
                     return reply

@@ -14,7 +14,7 @@ from ._arrays import normalize_rows, round_to_float32
 from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
-from ._request import Request, create_idempotency_header, encode_json
+from ._request import Request, create_write, encode_json
 from ._rounding import check_rounding
 
 LabelSequence = Sequence[str] | NDArray[Any]
@@ -51,7 +51,7 @@ def import_rows(
         "normalized": options.normalize,
         "resumable": False,
     }
-    begin_request = Request("POST", f"{dataset_path}/imports", encode_json(fields), create_idempotency_header(None))
+    begin_request = create_write("POST", f"{dataset_path}/imports", encode_json(fields))
     session = caller.execute_request(begin_request)
     import_path = f"/imports/{session['id']}"
     finished = Event()
@@ -60,12 +60,12 @@ def import_rows(
         chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options)
         chunk_count = _upload_chunks(caller, import_path, chunks, options.file_name)
         return parse_dataset_status(
-            caller.execute_request(Request("POST", f"{import_path}/commit?chunk_count={chunk_count}"))
+            caller.execute_request(create_write("POST", f"{import_path}/commit?chunk_count={chunk_count}"))
         )
     except BaseException:
         # If the abort fails too, the cluster discards the import once it has been idle for two minutes.
         with suppress(ApiError):
-            caller.execute_request(Request("DELETE", import_path))
+            caller.execute_request(create_write("DELETE", import_path))
         raise
     finally:
         finished.set()
@@ -107,9 +107,9 @@ def _upload_chunks(caller: FailoverCaller, import_path: str, chunks: Iterator[_C
 
     def upload_chunk(index: int, chunk: _Chunk) -> None:
         path, endpoint_offset = f"{import_path}/chunks/{index}", index % _PARALLEL_UPLOAD_COUNT
-        caller.execute_request(Request("PUT", path + query_string, chunk.rows_body), endpoint_offset)
+        caller.execute_request(create_write("PUT", path + query_string, chunk.rows_body), endpoint_offset)
         if chunk.labels_body is not None:
-            caller.execute_request(Request("PUT", f"{path}/labels", chunk.labels_body), endpoint_offset)
+            caller.execute_request(create_write("PUT", f"{path}/labels", chunk.labels_body), endpoint_offset)
 
     chunk_count = 0
     uploads: deque[Future[None]] = deque()

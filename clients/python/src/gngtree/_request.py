@@ -2,6 +2,7 @@
 
 import json
 import operator
+import re
 import uuid
 from dataclasses import dataclass, field
 
@@ -25,5 +26,20 @@ def encode_json(fields: JsonObject) -> bytes:
 
 
 def create_idempotency_header(key: str | None) -> dict[str, str]:
-    """Returns the header that makes all attempts of a write take effect once. A missing `key` is generated."""
-    return {"Idempotency-Key": str(uuid.uuid4()) if key is None else key}
+    """Returns the headers that make all attempts of a write take effect once, and a refusal final for all of them.
+
+    A missing `key` is generated.
+    """
+    # HTTP strips the spaces around a header value, so two such keys would collide.
+    if key is not None and not re.fullmatch(r"(?! )[ -~\xa0-\xff]+(?<! )", key):
+        raise ValueError(
+            "idempotency_key must consist of printable ASCII or Latin-1 characters, "
+            f"without a space at either end; got {key!r}"
+        )
+    request_id = str(uuid.uuid4())
+    return {"Idempotency-Key": request_id if key is None else key, "Gngtree-Request-Id": request_id}
+
+
+def create_write(method: str, path: str, body: bytes | None = None) -> Request:
+    """Returns a request that changes the cluster, with a generated idempotency key."""
+    return Request(method, path, body, create_idempotency_header(None))

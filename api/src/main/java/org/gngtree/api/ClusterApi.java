@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The operations of a cluster. Every node implements them, and the Java client implements them over HTTP.
  *
  * <p>All methods block, are thread-safe and fail with {@link ApiException}. After a retryable error the outcome of a
- * write is unknown; repeating the call, with the same idempotency key where it takes one, applies it once.
+ * write is unknown; repeating the call, with the same idempotency key where it takes one, applies it once. A write
+ * that was refused with a status below 500 never takes effect.
  */
 public interface ClusterApi {
     /** {@code POST /v1/datasets/{name}/imports}: opens an import that creates the dataset or appends to it. */
@@ -41,7 +42,11 @@ public interface ClusterApi {
     void acknowledgeImport(long importId);
 
     /** {@code DELETE /v1/imports/{id}}: discards an uncommitted import. */
-    void abortImport(long importId);
+    void abortImport(long importId, @Nullable String idempotencyKey);
+
+    default void abortImport(long importId) {
+        abortImport(importId, null);
+    }
 
     /** {@code POST /v1/datasets/{name}/generate}: appends synthetic rows, which the workers generate in parallel. */
     DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey);
@@ -76,7 +81,11 @@ public interface ClusterApi {
     List<FileIdentity> listFileIdentities(String dataset);
 
     /** {@code DELETE /v1/datasets/{name}/files/{id}}: omits a file's rows from the builds submitted from now on. */
-    DatasetStatus removeFile(String dataset, long fileId);
+    DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey);
+
+    default DatasetStatus removeFile(String dataset, long fileId) {
+        return removeFile(dataset, fileId, null);
+    }
 
     /** {@code PUT /v1/datasets/{name}/schedule}: creates or replaces the dataset's recurring build. */
     ScheduleStatus setSchedule(String dataset, ScheduleRequest request, @Nullable String idempotencyKey);
@@ -103,7 +112,11 @@ public interface ClusterApi {
     List<BuildStatus> listBuilds();
 
     /** {@code POST /v1/builds/{id}/cancel}: refused once the build has published its version or failed. */
-    BuildStatus cancelBuild(long buildId);
+    BuildStatus cancelBuild(long buildId, @Nullable String idempotencyKey);
+
+    default BuildStatus cancelBuild(long buildId) {
+        return cancelBuild(buildId, null);
+    }
 
     /** {@code POST /v1/datasets/{name}/query}: searches the index. Needs no coordinator. */
     Answer runQuery(String dataset, QueryRequest request);

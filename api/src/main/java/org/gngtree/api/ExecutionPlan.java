@@ -13,6 +13,16 @@ public record ExecutionPlan(
         @Nullable RowFiles rowFiles) {
     public static final ExecutionPlan DEFAULT = new ExecutionPlan(null, null, null, null);
 
+    /** Returns the equivalent plan in which each default is null. */
+    public ExecutionPlan withoutDefaults() {
+        return new ExecutionPlan(
+                omitDefault(training), omitDefault(shuffle), omitDefault(replication), omitDefault(rowFiles));
+    }
+
+    private static <T extends Enum<T>> @Nullable T omitDefault(@Nullable T value) {
+        return value == null || value == value.getDeclaringClass().getEnumConstants()[0] ? null : value;
+    }
+
     /** Where the upper tree nodes train. See journal/root-contention.md. */
     public enum Training {
         /** Tree nodes gather their samples, except that the root exchanges statistics on more than 512 workers. */

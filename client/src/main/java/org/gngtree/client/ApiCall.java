@@ -1,13 +1,17 @@
 package org.gngtree.client;
 
 import java.util.UUID;
+import java.util.regex.Pattern;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
+import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One logical request, which can be sent to any endpoint any number of times.
  *
  * @param path the path and query string, already percent-encoded
+ * @param requestId lets a node recognize the attempts of this call, also if other calls have the same key
  * @param longRunning whether the duration grows with the dataset, so that no fixed timeout suits it
  */
 record ApiCall(
@@ -15,19 +19,23 @@ record ApiCall(
         String path,
         @Nullable Body body,
         @Nullable String idempotencyKey,
+        @Nullable String requestId,
         boolean longRunning) {
+
+    /** The keys that reach a node unchanged. The HTTP client replaces other characters, so different keys would collide. */
+    private static final Pattern KEY_PATTERN = Pattern.compile("(?! )\\p{Print}+(?<! )");
 
     /** The first {@code length} elements of {@code bytes}. */
     record Body(String contentType, byte[] bytes, int length) {}
 
     static ApiCall create(String method, String path) {
-        return new ApiCall(method, path, null, null, false);
+        return new ApiCall(method, path, null, null, null, false);
     }
 
     /** Appends the query parameter {@code name}, unless {@code value} is null. */
     ApiCall withParameter(String name, @Nullable Long value) {
         String suffix = value == null ? "" : (path.contains("?") ? "&" : "?") + name + "=" + value;
-        return new ApiCall(method, path + suffix, body, idempotencyKey, longRunning);
+        return new ApiCall(method, path + suffix, body, idempotencyKey, requestId, longRunning);
     }
 
     ApiCall withJson(Object value) {
@@ -36,15 +44,22 @@ record ApiCall(
     }
 
     ApiCall withBody(Body newBody) {
-        return new ApiCall(method, path, newBody, idempotencyKey, longRunning);
+        return new ApiCall(method, path, newBody, idempotencyKey, requestId, longRunning);
     }
 
     /** Uses a new random key if {@code key} is null, so that retries of this call take effect once. */
     ApiCall withIdempotencyKey(@Nullable String key) {
-        return new ApiCall(method, path, body, key == null ? UUID.randomUUID().toString() : key, longRunning);
+        if (key != null && !KEY_PATTERN.matcher(key).matches()) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "an idempotency key must consist of printable ASCII characters, without a space at either end; got '"
+                            + key + "'");
+        }
+        String newId = UUID.randomUUID().toString();
+        return new ApiCall(method, path, body, key == null ? newId : key, newId, longRunning);
     }
 
     ApiCall markLongRunning() {
-        return new ApiCall(method, path, body, idempotencyKey, true);
+        return new ApiCall(method, path, body, idempotencyKey, UUID.randomUUID().toString(), true);
     }
 }

@@ -81,6 +81,7 @@ final class FailoverCaller {
         ApiException reportedFailure = null;
         Map<Integer, String> failureMessages = new LinkedHashMap<>();
         int backoffCount = 0;
+        boolean hasUnansweredAttempt = false;
         for (int attemptCount = 1; ; attemptCount++) {
             int round = (attemptCount - 1) / endpointCount;
             boolean overloaded;
@@ -89,9 +90,20 @@ final class FailoverCaller {
                 currentEndpointIndex.set(endpointIndex);
                 return response;
             } catch (ApiException failure) {
+                if (failure.getCode() == ErrorCode.UNAUTHENTICATED
+                        && hasUnansweredAttempt
+                        && call.idempotencyKey() != null) {
+                    // The cluster cannot record this refusal, and the silent node may accept other tokens.
+                    throw new ApiException(
+                            ErrorCode.UNAVAILABLE,
+                            "the outcome is unknown, because one attempt got no reply and the next was refused: "
+                                    + failure.getMessage());
+                }
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
                 }
+                hasUnansweredAttempt |=
+                        failure.getCause() != null && !Responses.isConnectionFailure(failure.getCause());
                 failureMessages.put(endpointIndex, failure.getMessage());
                 overloaded = failure.getCode() == ErrorCode.OVERLOADED;
                 if (reportedFailure == null) {

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link ClusterApi} over HTTP, with failover between endpoints. Thread-safe.
  *
  * <p>A call that gets a 503 or no reply is repeated at the next endpoint until {@link ClientOptions#retryTimeout} has
- * passed. Where a method takes an idempotency key and the caller passes null, all attempts share one generated key.
+ * passed. All attempts of a write share one idempotency key, which is generated unless the caller passes one.
  *
  * {@snippet :
  * try (GngTreeClient client = new GngTreeClient(ClientOptions.create(List.of("http://127.0.0.1:7400")))) {
@@ -105,18 +105,20 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows, int byteCount) {
         String query = fileName == null ? "" : "?file=" + URLEncoder.encode(fileName, StandardCharsets.UTF_8);
         ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + query);
-        caller.executeCall(call.withBody(new ApiCall.Body("application/octet-stream", rows, byteCount)));
+        caller.executeCall(
+                call.withIdempotencyKey(null).withBody(new ApiCall.Body("application/octet-stream", rows, byteCount)));
     }
 
     @Override
     public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
         ApiCall call = ApiCall.create("PUT", "/v1/imports/" + importId + "/chunks/" + chunkIndex + "/labels");
-        caller.executeCall(call.withJson(new ChunkLabels(labels)));
+        caller.executeCall(call.withIdempotencyKey(null).withJson(new ChunkLabels(labels)));
     }
 
     @Override
     public void loadFiles(long importId, LoadRequest request) {
         caller.executeCall(ApiCall.create("POST", "/v1/imports/" + importId + "/load")
+                .withIdempotencyKey(null)
                 .withJson(request)
                 .markLongRunning());
     }
@@ -136,17 +138,18 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     @Override
     public DatasetStatus commitImport(long importId, int chunkCount) {
         String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
-        return datasets.fetchStatus(ApiCall.create("POST", path));
+        return datasets.fetchStatus(ApiCall.create("POST", path).withIdempotencyKey(null));
     }
 
     @Override
     public void acknowledgeImport(long importId) {
-        caller.executeCall(ApiCall.create("POST", "/v1/imports/" + importId + "/acknowledge"));
+        caller.executeCall(ApiCall.create("POST", "/v1/imports/" + importId + "/acknowledge")
+                .withIdempotencyKey(null));
     }
 
     @Override
-    public void abortImport(long importId) {
-        caller.executeCall(ApiCall.create("DELETE", "/v1/imports/" + importId));
+    public void abortImport(long importId, @Nullable String idempotencyKey) {
+        caller.executeCall(ApiCall.create("DELETE", "/v1/imports/" + importId).withIdempotencyKey(idempotencyKey));
     }
 
     @Override
@@ -197,8 +200,9 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public DatasetStatus removeFile(String dataset, long fileId) {
-        return datasets.fetchStatus(createDatasetCall("DELETE", dataset, "/files/" + fileId));
+    public DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+        return datasets.fetchStatus(
+                createDatasetCall("DELETE", dataset, "/files/" + fileId).withIdempotencyKey(idempotencyKey));
     }
 
     @Override
@@ -248,8 +252,10 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public BuildStatus cancelBuild(long buildId) {
-        return fetchRecord(ApiCall.create("POST", "/v1/builds/" + buildId + "/cancel"), BuildStatus.class);
+    public BuildStatus cancelBuild(long buildId, @Nullable String idempotencyKey) {
+        return fetchRecord(
+                ApiCall.create("POST", "/v1/builds/" + buildId + "/cancel").withIdempotencyKey(idempotencyKey),
+                BuildStatus.class);
     }
 
     @Override

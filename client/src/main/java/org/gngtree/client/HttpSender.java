@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ErrorCode;
 
 /**
@@ -22,7 +25,8 @@ import org.gngtree.api.ErrorCode;
  *
  * <p>The kernel of a paused or overloaded node still accepts connections, and a healthy node may need minutes for a
  * call. To tell the two apart, the sender probes {@code GET /v1/node} while it waits, and gives up if that goes
- * unanswered.
+ * unanswered. A probe also asks whether the node still serves a long-running call, whose request timeout counts from the
+ * last time that it did. A call whose request or reply is lost on an open connection therefore ends too.
  */
 final class HttpSender implements AutoCloseable {
     private static final ApiCall LIVENESS_PROBE = ApiCall.create("GET", "/v1/node");
@@ -47,7 +51,8 @@ final class HttpSender implements AutoCloseable {
     /** Waits up to the request timeout for the complete response. */
     HttpResponse<byte[]> sendOnce(URI endpoint, ApiCall call) throws IOException, InterruptedException {
         // HttpRequest.timeout stops counting once the headers have arrived, so it would miss a stalled body.
-        CompletableFuture<HttpResponse<byte[]>> response = startExchange(endpoint, call);
+        CompletableFuture<HttpResponse<byte[]>> response =
+                startExchange(createRequest(endpoint, call, new BodyTransfer(call.body())));
         try {
             if (!awaitCompletion(response, options.requestTimeout())) {
                 throw createTimeoutException(options.requestTimeout());
@@ -62,22 +67,24 @@ final class HttpSender implements AutoCloseable {
     HttpResponse<byte[]> sendWithProbes(URI endpoint, ApiCall call, Duration failoverTimeout)
             throws IOException, InterruptedException {
         Duration probeDelay = failoverTimeout.dividedBy(PROBE_DELAY_DIVISOR);
-        long startNanos = System.nanoTime();
+        AtomicLong timeoutStartNanos = new AtomicLong(System.nanoTime());
         BodyTransfer transfer = new BodyTransfer(call.body());
-        CompletableFuture<HttpResponse<byte[]>> response = startExchange(endpoint, call, transfer);
+        CompletableFuture<HttpResponse<byte[]>> response = startExchange(createRequest(endpoint, call, transfer));
         try {
             while (!awaitCompletion(response, probeDelay)) {
-                if (!call.longRunning()
-                        && System.nanoTime() - startNanos
-                                > options.requestTimeout().toNanos()) {
-                    throw createTimeoutException(options.requestTimeout());
-                }
+
                 // Uploads can saturate the link and delay a probe, so progress before or during the probe counts as an
                 // answer.
                 if (!transfer.pollProgress()
-                        && !probeEndpoint(endpoint, response, failoverTimeout.minus(probeDelay))
+                        && !probeEndpoint(
+                                endpoint, call, timeoutStartNanos, response, failoverTimeout.minus(probeDelay))
                         && !transfer.pollProgress()) {
                     throw createTimeoutException(failoverTimeout);
+                }
+                if (!response.isDone()
+                        && System.nanoTime() - timeoutStartNanos.get()
+                                > options.requestTimeout().toNanos()) {
+                    throw createTimeoutException(options.requestTimeout());
                 }
             }
             return getResponse(response);
@@ -101,11 +108,23 @@ final class HttpSender implements AutoCloseable {
     }
 
     /** Returns whether the pending response or a new probe completes within {@code timeout}. */
-    private boolean probeEndpoint(URI endpoint, CompletableFuture<?> response, Duration timeout)
+    private boolean probeEndpoint(
+            URI endpoint, ApiCall call, AtomicLong timeoutStartNanos, CompletableFuture<?> response, Duration timeout)
             throws InterruptedException {
-        CompletableFuture<?> probe = startExchange(endpoint, LIVENESS_PROBE);
+        HttpRequest.Builder request = createRequest(endpoint, LIVENESS_PROBE, new BodyTransfer(null));
+        if (call.longRunning()) {
+            request.header(ApiHeaders.PROBED_REQUEST_ID, Objects.requireNonNull(call.requestId()));
+        }
+        CompletableFuture<HttpResponse<byte[]>> probe = startExchange(request);
         CompletableFuture<Boolean> probeAnswered = new CompletableFuture<>();
-        probe.thenRun(() -> probeAnswered.complete(true));
+        probe.thenAccept(reply -> {
+            // A reply without the header, such as that of a proxy, says nothing about the call.
+            if (call.longRunning()
+                    && !reply.headers().allValues(ApiHeaders.REQUEST_ACTIVE).contains("false")) {
+                timeoutStartNanos.set(System.nanoTime());
+            }
+            probeAnswered.complete(true);
+        });
         CompletableFuture<?> either = CompletableFuture.anyOf(probeAnswered, response);
         try {
             return awaitCompletion(either, timeout);
@@ -115,12 +134,7 @@ final class HttpSender implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<HttpResponse<byte[]>> startExchange(URI endpoint, ApiCall call) {
-        return startExchange(endpoint, call, new BodyTransfer(call.body()));
-    }
-
-    @SuppressWarnings("UndefinedEquals") // A CompletableFuture has identity equality.
-    private CompletableFuture<HttpResponse<byte[]>> startExchange(URI endpoint, ApiCall call, BodyTransfer transfer) {
+    private HttpRequest.Builder createRequest(URI endpoint, ApiCall call, BodyTransfer transfer) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(endpoint + call.path()))
                 .method(call.method(), transfer.createPublisher());
         ApiCall.Body body = call.body();
@@ -131,8 +145,16 @@ final class HttpSender implements AutoCloseable {
             request.header("Authorization", "Bearer " + options.token());
         }
         if (call.idempotencyKey() != null) {
-            request.header("Idempotency-Key", call.idempotencyKey());
+            request.header(ApiHeaders.IDEMPOTENCY_KEY, call.idempotencyKey());
         }
+        if (call.requestId() != null) {
+            request.header(ApiHeaders.REQUEST_ID, call.requestId());
+        }
+        return request;
+    }
+
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture has identity equality.
+    private CompletableFuture<HttpResponse<byte[]>> startExchange(HttpRequest.Builder request) {
         checkOpen();
         CompletableFuture<HttpResponse<byte[]>> exchange =
                 httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());

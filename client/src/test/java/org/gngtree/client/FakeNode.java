@@ -14,9 +14,11 @@ import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.Problem;
+import org.jspecify.annotations.Nullable;
 
 /** A loopback HTTP server that answers liveness probes by itself, and records and delegates all other requests. */
 final class FakeNode implements AutoCloseable {
@@ -26,6 +28,7 @@ final class FakeNode implements AutoCloseable {
     private final Handler handler;
     private volatile boolean paused;
     private volatile boolean congested;
+    private volatile @Nullable Boolean reportedActivity;
 
     /** {@code line} is the method and the undecoded target. */
     record Request(String line, Headers headers, byte[] body) {}
@@ -74,6 +77,11 @@ final class FakeNode implements AutoCloseable {
         congested = true;
     }
 
+    /** From now on, tells a probe that asks whether its request is being served. */
+    void reportActivity(boolean isActive) {
+        reportedActivity = isActive;
+    }
+
     @Override
     public void close() {
         server.stop(0);
@@ -104,6 +112,9 @@ final class FakeNode implements AutoCloseable {
                 Thread.sleep(Long.MAX_VALUE);
             }
             Reply reply = probe ? new Reply(200, "{}") : handler.handleRequest(request);
+            if (reportedActivity != null && request.headers().containsKey(ApiHeaders.PROBED_REQUEST_ID)) {
+                exchange.getResponseHeaders().add(ApiHeaders.REQUEST_ACTIVE, String.valueOf(reportedActivity));
+            }
             exchange.sendResponseHeaders(reply.status(), 0);
             exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
         } catch (InterruptedException exception) {

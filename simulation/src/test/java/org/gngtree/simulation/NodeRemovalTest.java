@@ -26,7 +26,7 @@ class NodeRemovalTest {
             scripted.cluster.startNode(worker);
             scripted.convergence.awaitNodes();
             removeNode(worker, "first");
-            assertThatThrownBy(() -> removeNode(worker, "second")).hasMessageContaining("still running");
+            assertThatThrownBy(() -> removeNode(worker, "third")).hasMessageContaining("still running");
 
             stopWorker(worker);
             removeNode(worker, "first");
@@ -35,7 +35,11 @@ class NodeRemovalTest {
                             scripted.cluster.listNodes(SimulatedNode::isWorker).getLast(), "first"))
                     .hasMessageContaining("already used for removing " + worker.getName());
 
-            removeNode(worker, "second");
+            assertThatThrownBy(() -> removeNode(worker, "second")).hasMessageContaining("does not exist");
+            assertThatThrownBy(() -> removeNode(worker, "third")).hasMessageContaining("still running");
+            assertThat(isMember(worker)).isTrue();
+
+            removeNode(worker, "fourth");
             assertThat(isMember(worker)).isFalse();
         });
     }

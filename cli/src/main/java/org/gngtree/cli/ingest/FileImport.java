@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
@@ -180,9 +181,9 @@ public final class FileImport {
             Supplier<ImportSession> readSession = () -> client.beginImport(settings.dataset(), request, key);
             ImportSession session = readSession.get();
             if (session.open()) {
-                ChunkTransfer transfer = new ChunkTransfer(
-                        client, console, session, files.getFiles(), List.copyOf(fingerprints.keySet()));
-                return new Result(completeImport(session, transfer, readSession), session.id());
+                Function<ImportSession, ChunkTransfer> transferFactory = current -> new ChunkTransfer(
+                        client, console, current, files.getFiles(), List.copyOf(fingerprints.keySet()));
+                return new Result(completeImport(session, transferFactory, readSession), session.id());
             }
             if (session.unacknowledged()) {
                 Optional<DatasetStatus> existing = findDataset();
@@ -204,18 +205,26 @@ public final class FileImport {
 
     /** Aborts the import if no repetition can complete it. After any other failure it stays open for resumption. */
     private DatasetStatus completeImport(
-            ImportSession session, ChunkTransfer transfer, Supplier<ImportSession> readSession) throws IOException {
-        if (!session.storedChunkIndexes().isEmpty()) {
-            console.printMessage("resuming import %d, which has %d of %d chunks"
-                    .formatted(session.id(), session.storedChunkIndexes().size(), transfer.getChunkCount()));
-        }
+            ImportSession session,
+            Function<ImportSession, ChunkTransfer> transferFactory,
+            Supplier<ImportSession> readSession)
+            throws IOException {
         try {
-            if (settings.readsOnWorkers()) {
-                transfer.loadOnWorkers(settings.createS3Settings(), readSession);
-            } else {
-                transfer.uploadChunks(settings.readOptions().labelColumn() != null);
+            try {
+                return transferAndCommit(session, transferFactory.apply(session), readSession);
+            } catch (ApiException failure) {
+                if (failure.getCode() != ErrorCode.CONFLICT) {
+                    throw failure;
+                }
+                ImportSession current = readSession.get();
+                ChunkTransfer transfer = transferFactory.apply(current);
+                if (!current.open() || current.storedChunkIndexes().size() == transfer.getChunkCount()) {
+                    throw failure;
+                }
+                // The commit has dropped the chunks that were lost.
+                console.printMessage(String.valueOf(failure.getMessage()));
+                return transferAndCommit(current, transfer, readSession);
             }
-            return client.commitImport(session.id(), transfer.getChunkCount());
         } catch (InvalidVectorFileException | ApiException failure) {
             if (!(failure instanceof ApiException refusal) || FINAL_ERROR_CODES.contains(refusal.getCode())) {
                 try {
@@ -226,6 +235,20 @@ public final class FileImport {
             }
             throw failure;
         }
+    }
+
+    private DatasetStatus transferAndCommit(
+            ImportSession session, ChunkTransfer transfer, Supplier<ImportSession> readSession) throws IOException {
+        if (!session.storedChunkIndexes().isEmpty()) {
+            console.printMessage("resuming import %d, which has %d of %d chunks"
+                    .formatted(session.id(), session.storedChunkIndexes().size(), transfer.getChunkCount()));
+        }
+        if (settings.readsOnWorkers()) {
+            transfer.loadOnWorkers(settings.createS3Settings(), readSession);
+        } else {
+            transfer.uploadChunks(settings.readOptions().labelColumn() != null);
+        }
+        return client.commitImport(session.id(), transfer.getChunkCount());
     }
 
     private Optional<DatasetStatus> findDataset() {

@@ -25,7 +25,7 @@ import org.pcollections.TreePMap;
  * @param leaderStarts the first position of each of the last {@link #MAX_LEADER_COUNT} leaders
  * @param lastId the highest id given to an import or a build; ids are never reused
  * @param blobs the files of open imports, datasets and retained versions, by name
- * @param idempotentResults the result of each request that had an idempotency key
+ * @param idempotentResults the result of each request that had an idempotency key or was refused
  * @param tombstones the deleted datasets, by name
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  */
@@ -223,10 +223,18 @@ public record Catalog(
      *
      * @param isOwnerId whether {@code value} is the id of an import or a build
      * @param age the number of {@link AgeHistory} commands since the key was last used
+     * @param parameterDigest see {@link ClientRequest}; null for a key of catalog format 4 or older
+     * @param refusal null unless this is the record of a refused request, whose other fields except the age are unused
      */
-    public record IdempotentResult(String parameters, long value, boolean isOwnerId, int age) {
+    public record IdempotentResult(
+            String parameters,
+            long value,
+            boolean isOwnerId,
+            int age,
+            @Nullable String parameterDigest,
+            @Nullable Refusal refusal) {
         IdempotentResult withAge(int newAge) {
-            return new IdempotentResult(parameters, value, isOwnerId, newAge);
+            return new IdempotentResult(parameters, value, isOwnerId, newAge, parameterDigest, refusal);
         }
     }
 }

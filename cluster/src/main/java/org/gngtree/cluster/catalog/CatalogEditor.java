@@ -23,6 +23,7 @@ public final class CatalogEditor {
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
     private TreePMap<String, Dataset.Tombstone> tombstones;
     private @Nullable RequireRecovery requiredRecovery;
+    private RequestCommands.@Nullable ApplyRequest request;
 
     CatalogEditor(Catalog base, long term) {
         this.base = base;
@@ -82,16 +83,29 @@ public final class CatalogEditor {
         return ++lastId;
     }
 
+    /** Makes {@link #applyOnce} compare all parameters of {@code newRequest}, and apply the leader's refusal. */
+    void setRequest(RequestCommands.ApplyRequest newRequest) {
+        request = newRequest;
+    }
+
     /** Runs {@code action} unless an earlier command had the same {@code key}, and returns its first result. */
     long applyOnce(String key, String parameters, LongSupplier action) {
         Catalog.IdempotentResult result = idempotentResults.get(key);
+        String digest = request == null ? null : request.request().parameterDigest();
         if (result == null) {
+            if (request != null && request.leaderRefusal() != null) {
+                throw request.leaderRefusal().toError();
+            }
             long nextId = getNextId();
             long value = action.getAsLong();
-            result = new Catalog.IdempotentResult(parameters, value, getNextId() > nextId, 0);
+            result = new Catalog.IdempotentResult(parameters, value, getNextId() > nextId, 0, digest, null);
         } else if (!result.parameters().equals(parameters)) {
             throw new ApiException(
                     ErrorCode.CONFLICT, "the idempotency key was already used for " + result.parameters());
+        } else if (result.parameterDigest() != null && !result.parameterDigest().equals(digest)) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "the idempotency key was already used for " + parameters + ", with other parameters");
         }
         putIdempotentResult(key, result.withAge(0));
         return result.value();

@@ -2,6 +2,7 @@ package org.gngtree.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.gngtree.api.ApiException;
 
 /**
  * A deterministic change of the catalog. Commands are stored in the replicated log under their simple class names, so
@@ -15,6 +16,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(MemberCommands.ChangeReplicas.class),
     @JsonSubTypes.Type(ImportCommands.BeginImport.class),
     @JsonSubTypes.Type(ImportCommands.AddChunks.class),
+    @JsonSubTypes.Type(ImportCommands.DropChunks.class),
     @JsonSubTypes.Type(ImportCommands.CommitImport.class),
     @JsonSubTypes.Type(ImportCommands.AcknowledgeImport.class),
     @JsonSubTypes.Type(ImportCommands.AbortImport.class),
@@ -31,6 +33,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(BuildCommands.SaveCheckpoint.class),
     @JsonSubTypes.Type(BuildCommands.PublishVersion.class),
     @JsonSubTypes.Type(BuildCommands.FinishBuild.class),
+    @JsonSubTypes.Type(RequestCommands.ApplyRequest.class),
+    @JsonSubTypes.Type(RequestCommands.RefuseRequest.class),
+    @JsonSubTypes.Type(RequestCommands.ApplyOnce.class),
     @JsonSubTypes.Type(ReplaceShard.class),
     @JsonSubTypes.Type(ReplaceShards.class),
     @JsonSubTypes.Type(PartialChunks.SetPartialChunk.class),
@@ -45,4 +50,7 @@ public interface Command {
      * @throws ApiException to reject the command
      */
     long applyTo(CatalogEditor editor);
+
+    /** Makes the only changes that remain after {@link #applyTo} has thrown {@code error}. */
+    default void recordRejection(CatalogEditor editor, ApiException error) {}
 }

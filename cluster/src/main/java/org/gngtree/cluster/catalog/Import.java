@@ -1,8 +1,10 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.pcollections.TreePMap;
  * An import. While it is open, {@code chunks} and {@code labels} hold the stored files by chunk index.
  *
  * @param abortReason why the leader has aborted the import; null if it has not
+ * @param committedChunkCount null unless the import is committed, and up to catalog format 4
  */
 public record Import(
         long id,
@@ -23,7 +26,8 @@ public record Import(
         SortedMap<Integer, Part> chunks,
         SortedMap<Integer, Part> labels,
         Options options,
-        @Nullable String abortReason) {
+        @Nullable String abortReason,
+        @Nullable Integer committedChunkCount) {
 
     /** Catalog format 2 has no options. */
     public Import {
@@ -42,6 +46,7 @@ public record Import(
                 TreePMap.empty(),
                 TreePMap.empty(),
                 options,
+                null,
                 null);
     }
 
@@ -63,12 +68,31 @@ public record Import(
     Import withPart(Part part) {
         SortedMap<Integer, Part> parts =
                 TreePMap.fromSortedMap(selectParts(part.blobName())).plus(part.index(), part);
-        return BlobKind.LABELS.matchesName(part.blobName())
-                ? new Import(id, dataset, dimension, maxChunkRowCount, files, state, chunks, parts, options, null)
-                : new Import(id, dataset, dimension, maxChunkRowCount, files, state, parts, labels, options, null);
+        return BlobKind.LABELS.matchesName(part.blobName()) ? withParts(chunks, parts) : withParts(parts, labels);
+    }
+
+    /** Returns the import without the rows and the labels of chunk {@code index}. */
+    Import withoutChunk(int index) {
+        return withParts(
+                TreePMap.fromSortedMap(chunks).minus(index),
+                TreePMap.fromSortedMap(labels).minus(index));
+    }
+
+    /** Returns the stored rows and labels. */
+    public List<Part> listParts() {
+        return Stream.concat(chunks.values().stream(), labels.values().stream()).toList();
+    }
+
+    private Import withParts(SortedMap<Integer, Part> newChunks, SortedMap<Integer, Part> newLabels) {
+        return new Import(
+                id, dataset, dimension, maxChunkRowCount, files, state, newChunks, newLabels, options, null, null);
     }
 
     Import closeAs(State finalState, @Nullable String reason) {
+        return closeAs(finalState, reason, committedChunkCount);
+    }
+
+    Import closeAs(State finalState, @Nullable String reason, @Nullable Integer chunkCount) {
         return new Import(
                 id,
                 dataset,
@@ -79,7 +103,8 @@ public record Import(
                 TreePMap.empty(),
                 TreePMap.empty(),
                 Options.DEFAULT,
-                reason);
+                reason,
+                chunkCount);
     }
 
     /** The fields of the same names in {@link org.gngtree.api.ImportRequest}, and the schema of the rows. */

@@ -1,11 +1,14 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,18 @@ public final class ImportCommands {
                         ErrorCode.CONFLICT,
                         "chunk " + index + " of import " + openImport.id() + " has " + rowCount + " rows and "
                                 + labelCount + " labels; an import with labels needs one for every row");
+            }
+        }
+    }
+
+    /** Covers the workers that were removed after the files had been read. A retry finds the chunk lost, and drops it. */
+    private static void checkReplicas(Catalog catalog, Import openImport) {
+        for (Import.Part part : openImport.listParts()) {
+            if (catalog.requireBlob(part.blobName()).replicas().isEmpty()) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "all workers that held chunk " + part.index() + " of import " + openImport.id()
+                                + " were removed");
             }
         }
     }
@@ -127,20 +142,61 @@ public final class ImportCommands {
     }
 
     /**
+     * Removes the rows and the labels of each chunk with a file among {@code lostBlobs} from an import that is still open,
+     * so that they can be stored again. A file that has gained a replica since it was found lost stays.
+     */
+    public record DropChunks(long importId, List<Blob> lostBlobs) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            Catalog catalog = editor.getBase();
+            Import stored = catalog.requireImport(importId);
+            Map<String, Long> lostRevisions =
+                    lostBlobs.stream().collect(Collectors.toMap(Blob::name, Blob::placementRevision));
+            Set<Integer> lostIndexes = stored.listParts().stream()
+                    .filter(part -> Objects.equals(
+                            lostRevisions.get(part.blobName()),
+                            catalog.requireBlob(part.blobName()).placementRevision()))
+                    .map(Import.Part::index)
+                    .collect(Collectors.toSet());
+            for (Import.Part part : stored.listParts()) {
+                if (lostIndexes.contains(part.index())) {
+                    editor.removeBlob(part.blobName());
+                    stored = stored.withoutChunk(part.index());
+                }
+            }
+            editor.putImport(stored);
+            return 0;
+        }
+    }
+
+    /**
      * Appends chunks 0 to {@code chunkCount - 1} to the dataset, which it creates if necessary.
      *
      * @param checksFileNames null up to catalog format 3, which appends a changed file beside its earlier rows
+     * @param checksChunks null up to catalog format 4, which appends a chunk without replicas, and accepts a repetition
+     *     with another {@code chunkCount}
      */
     public record CommitImport(
-            long importId, int chunkCount, @Nullable Boolean checksFileNames) implements Command {
+            long importId,
+            int chunkCount,
+            @Nullable Boolean checksFileNames,
+            @Nullable Boolean checksChunks) implements Command {
         public CommitImport(long importId, int chunkCount) {
-            this(importId, chunkCount, true);
+            this(importId, chunkCount, true, true);
         }
 
         @Override
         public long applyTo(CatalogEditor editor) {
             Catalog catalog = editor.getBase();
-            if (catalog.requireImport(importId).state().isCommitted()) {
+            Import stored = catalog.requireImport(importId);
+            if (stored.state().isCommitted()) {
+                Integer committedCount = stored.committedChunkCount();
+                if (committedCount != null && committedCount != chunkCount) {
+                    throw new ApiException(
+                            ErrorCode.CONFLICT,
+                            "chunk_count is " + chunkCount + ", but import " + importId + " is already committed with "
+                                    + committedCount + " chunks");
+                }
                 return 0;
             }
             Import openImport = catalog.requireOpenImport(importId);
@@ -152,6 +208,10 @@ public final class ImportCommands {
                                 + " chunks" + (chunks.isEmpty() ? "" : " with indexes up to " + chunks.lastKey()));
             }
             checkLabels(openImport);
+            boolean isChecked = Boolean.TRUE.equals(checksChunks);
+            if (isChecked) {
+                checkReplicas(catalog, openImport);
+            }
             String name = openImport.dataset();
             checkAppend(
                     catalog, name, openImport.dimension(), openImport.options().schema());
@@ -160,7 +220,7 @@ public final class ImportCommands {
                     catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), tombstone));
             dataset.input().checkDuplicates(openImport, Boolean.TRUE.equals(checksFileNames));
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
-            editor.putImport(openImport.closeAs(Import.State.COMMITTED, null));
+            editor.putImport(openImport.closeAs(Import.State.COMMITTED, null, isChecked ? chunkCount : null));
             return 0;
         }
     }

@@ -20,7 +20,7 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
         return CatalogFormat.decodeValue(bytes, LogEntry.class);
     }
 
-    /** Applies the command. A rejected command only advances the revision. {@code bytes} is this entry's encoding. */
+    /** Applies the command. A rejected command can only record its rejection. {@code bytes} is this entry's encoding. */
     Transition applyTo(Catalog catalog, byte[] bytes) {
         long historyHash = extendHistoryHash(catalog.historyHash(), bytes);
         long appenderId = Objects.requireNonNullElse(leaderId, 0L);
@@ -31,8 +31,10 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
             return new Transition(
                     editor.toCatalog(historyHash, appenderId), new CommandResult(position, value, null, ""));
         } catch (ApiException error) {
+            CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
+            command.recordRejection(editor, error);
             return new Transition(
-                    new CatalogEditor(catalog, fencingTerm).toCatalog(historyHash, appenderId),
+                    editor.toCatalog(historyHash, appenderId),
                     new CommandResult(position, 0, error.getCode(), String.valueOf(error.getMessage())));
         }
     }

@@ -16,7 +16,7 @@ public record Schedule(
         @Nullable Run lastRun) {
     /** A validated {@link ScheduleRequest} with its defaults filled in. */
     public record Definition(String cron, String timeZone, BuildRequest build, int overdueAfterSeconds) {
-        String describeParameters() {
+        public String describeParameters() {
             return "the schedule '" + cron + "' in " + timeZone + " with overdue_after_seconds " + overdueAfterSeconds
                     + " and " + build;
         }

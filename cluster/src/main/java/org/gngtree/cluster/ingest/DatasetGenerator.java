@@ -11,8 +11,10 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.StoredChunk;
 import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.CatalogClient;
@@ -20,6 +22,7 @@ import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.MemoryPool;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.formats.Distribution;
@@ -48,68 +51,91 @@ public final class DatasetGenerator {
     private final NodeContext node;
     private final CatalogClient catalogClient;
     private final ImportService imports;
+    private final ImportChecker checker;
     private final ChunkWriter chunkWriter;
     private final BlobReplicator replicator;
     private volatile @Nullable CachedGenerator cachedGenerator;
 
-    DatasetGenerator(NodeContext node, ImportService imports, ChunkWriter chunkWriter, BlobReplicator replicator) {
+    DatasetGenerator(
+            NodeContext node,
+            ImportService imports,
+            ImportChecker checker,
+            ChunkWriter chunkWriter,
+            BlobReplicator replicator) {
         this.node = node;
         this.catalogClient = node.catalogClient();
         this.imports = imports;
+        this.checker = checker;
         this.chunkWriter = chunkWriter;
         this.replicator = replicator;
         node.rpc().registerHandler(GENERATE, this::generateChunk);
         node.rpc().registerHandler(GENERATE_REPLICA, this::generateLocalFile);
     }
 
-    /** Generates and commits rows. A repetition with the same {@code key} resumes with the chunks that are missing. */
-    public DatasetStatus generateDataset(String dataset, GenerateRequest request, String key) {
+    /**
+     * Generates and commits rows. A repetition with the same {@code key} resumes with the chunks that are missing. Once
+     * the client has disconnected, the import gets no further chunks or keepalives, and so expires.
+     */
+    public DatasetStatus generateDataset(String dataset, GenerateRequest request, String key, String requestId) {
         SyntheticRows rows = validateGeneration(request);
-        Import opened = openImport(dataset, rows, key);
+        ClientRequest clientRequest = ClientRequest.create(requestId, "generate", dataset, rows.toString());
+        ImportCommands.BeginImport begin = imports.createCommand(
+                dataset,
+                new ImportRequest(rows.dimension(), rows.rowCount()).withResumable(false),
+                key,
+                rows.toString());
+        Import opened = imports.openImport(clientRequest, begin);
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        node.scheduler().startThread(() -> {
+            while (!node.tasks().awaitDone(completion, ImportRequest.KEEPALIVE_INTERVAL)) {
+                // The refusal of a keepalive does not reach the client, so it must not be final for the request.
+                ClientRequest keepalive =
+                        clientRequest.withId(Long.toHexString(node.scheduler().getRandomLong()));
+                Tasks.tryAction("Sending a keepalive", () -> imports.openImport(keepalive, begin));
+            }
+        });
         try {
-            return completeImport(dataset, rows, key, opened);
+            completeImport(opened.id(), rows);
+            return imports.describeDataset(opened.id());
         } catch (ApiException error) {
-            if (error.getCode() != ErrorCode.CONFLICT
-                    || !ImportSupervisor.wasAbandoned(catalogClient.readLatest().requireImport(opened.id()))) {
+            Import current = catalogClient.readLatest().requireImport(opened.id());
+            if (current.state().isCommitted()) {
+                // A concurrent repetition of the request has committed the import.
+                return imports.describeDataset(opened.id());
+            }
+            if (error.getCode() != ErrorCode.CONFLICT || !ImportSupervisor.wasAbandoned(current)) {
                 // Any other abort is final, because a new attempt would fill the disks again.
                 throw error;
             }
-            // All repetitions derive the same key for the next attempt.
-            return generateDataset(dataset, request, "generation-after-" + opened.id());
+        } finally {
+            completion.complete(null);
         }
+        // All repetitions derive the same key for the next attempt.
+        return generateDataset(dataset, request, "generation-after-" + opened.id(), requestId);
     }
 
-    private DatasetStatus completeImport(String dataset, SyntheticRows rows, String key, Import opened) {
-        int chunkRowCount = opened.maxChunkRowCount();
-        int chunkCount = (int) Math.ceilDiv(rows.rowCount(), chunkRowCount);
-        if (opened.state() == Import.State.OPEN) {
-            CompletableFuture<Void> dispatch = new CompletableFuture<>();
-            node.scheduler().startThread(() -> {
-                while (!node.tasks().awaitDone(dispatch, ImportRequest.KEEPALIVE_INTERVAL)) {
-                    Tasks.tryAction("Sending a keepalive", () -> openImport(dataset, rows, key));
-                }
-            });
-            try {
-                dispatchChunks(opened, rows, chunkCount);
-            } catch (ApiException error) {
-                // A concurrent repetition of the request may have committed the import.
-                if (!catalogClient
-                        .readLatest()
-                        .requireImport(opened.id())
-                        .state()
-                        .isCommitted()) {
-                    throw error;
-                }
-            } finally {
-                dispatch.complete(null);
+    private void completeImport(long importId, SyntheticRows rows) {
+        Import opened = catalogClient.getCatalog().requireOpenImport(importId);
+        int chunkCount = (int) Math.ceilDiv(rows.rowCount(), opened.maxChunkRowCount());
+        dispatchChunks(opened, rows, chunkCount);
+        if (checker.dropLostChunks(importId) > 0) {
+            dispatchChunks(catalogClient.getCatalog().requireOpenImport(importId), rows, chunkCount);
+        }
+        RequestContext.getCurrent().checkClientConnected();
+        try {
+            catalogClient.submitCommand(new ImportCommands.CommitImport(importId, chunkCount));
+        } catch (ApiException error) {
+            if (!Refusal.isDefinite(error)) {
+                throw error;
             }
+            if (catalogClient.readLatest().requireOpenImport(importId).chunks().size() < chunkCount) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE, "chunks of import " + importId + " were lost before its commit", error);
+            }
+            // No other attempt may commit the import once this one has been refused.
+            catalogClient.submitCommand(new ImportCommands.AbortImport(importId, error.getMessage()));
+            throw error;
         }
-        return imports.commitImport(opened.id(), chunkCount);
-    }
-
-    private Import openImport(String dataset, SyntheticRows rows, String key) {
-        ImportRequest request = new ImportRequest(rows.dimension(), rows.rowCount()).withResumable(false);
-        return imports.openImport(dataset, request, key, rows.toString());
     }
 
     private void dispatchChunks(Import opened, SyntheticRows rows, int chunkCount) {
@@ -141,7 +167,10 @@ public final class DatasetGenerator {
                             .filter(index -> !opened.chunks().containsKey(index))
                             .boxed()
                             .toList(),
-                    () -> catalogClient.getCatalog().requireOpenImport(opened.id()));
+                    () -> {
+                        RequestContext.getCurrent().checkClientConnected();
+                        catalogClient.getCatalog().requireOpenImport(opened.id());
+                    });
         } finally {
             // After a failure, a repetition would need space for a second copy of each unrecorded chunk.
             if (!unrecorded.isEmpty()) {

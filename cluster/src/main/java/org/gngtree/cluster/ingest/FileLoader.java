@@ -14,6 +14,7 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
@@ -51,12 +52,19 @@ public final class FileLoader {
     private static final int LABEL_COPY_COUNT = 3;
 
     private final NodeContext node;
+    private final ImportService imports;
     private final SourceReader sources;
     private final ChunkWriter chunkWriter;
     private final LabelStore labelStore;
 
-    FileLoader(NodeContext node, SourceReader sources, ChunkWriter chunkWriter, LabelStore labelStore) {
+    FileLoader(
+            NodeContext node,
+            ImportService imports,
+            SourceReader sources,
+            ChunkWriter chunkWriter,
+            LabelStore labelStore) {
         this.node = node;
+        this.imports = imports;
         this.sources = sources;
         this.chunkWriter = chunkWriter;
         this.labelStore = labelStore;
@@ -67,7 +75,14 @@ public final class FileLoader {
     }
 
     /** Has the workers store the chunks that the import lacks. Runs on the node that receives the request. */
-    public void loadFiles(long importId, LoadRequest request) {
+    public void loadFiles(ClientRequest clientRequest, long importId, LoadRequest request) {
+        imports.runRecordingRefusal(clientRequest, () -> {
+            dispatchTasks(clientRequest, importId, request);
+            return true;
+        });
+    }
+
+    private void dispatchTasks(ClientRequest clientRequest, long importId, LoadRequest request) {
         Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireImport(importId));
         Import openImport = catalog.requireOpenImport(importId);
         checkFiles(openImport, request);
@@ -79,7 +94,7 @@ public final class FileLoader {
                             + " was opened with normalized: " + isNormalized);
         }
         ReadOptions options = createReadOptions(request, findColumnOrder(catalog, openImport));
-        List<Task> tasks = createTasks(catalog.revision(), openImport, request, options);
+        List<Task> tasks = createTasks(clientRequest, catalog.revision(), openImport, request, options);
         new TaskDispatcher<Boolean>(
                         node,
                         /* allowsStealing= */ true,
@@ -110,7 +125,8 @@ public final class FileLoader {
         }
     }
 
-    private static List<Task> createTasks(long revision, Import openImport, LoadRequest request, ReadOptions options) {
+    private static List<Task> createTasks(
+            ClientRequest clientRequest, long revision, Import openImport, LoadRequest request, ReadOptions options) {
         S3Access s3Access = SourceReader.convertSettings(request.s3());
         List<FileChunks> plan = FileChunks.planChunks(
                 request.files().stream().map(LoadRequest.SourceFile::rowCount).toList(), openImport.maxChunkRowCount());
@@ -126,7 +142,7 @@ public final class FileLoader {
             int taskSize = hasRandomAccess ? 1 : missingIndexes.size();
             for (int offset = 0; offset < missingIndexes.size(); offset += taskSize) {
                 List<Integer> indexes = missingIndexes.subList(offset, offset + taskSize);
-                tasks.add(new Task(revision, openImport.id(), file, options, s3Access, chunks, indexes));
+                tasks.add(new Task(clientRequest, revision, openImport.id(), file, options, s3Access, chunks, indexes));
             }
         }
         return tasks;
@@ -213,11 +229,13 @@ public final class FileLoader {
         stored.add(chunkWriter
                 .storeChunk(target, chunk::values)
                 .withFileName(task.file().name()));
-        node.catalogClient().submitCommand(new ImportCommands.AddChunks(task.importId(), stored));
+        node.catalogClient()
+                .submitCommand(task.clientRequest().wrapCommand(new ImportCommands.AddChunks(task.importId(), stored)));
     }
 
     /** The chunks {@code chunkIndexes} of one file, for an import that is open at catalog revision {@code revision}. */
     record Task(
+            ClientRequest clientRequest,
             long revision,
             long importId,
             LoadRequest.SourceFile file,

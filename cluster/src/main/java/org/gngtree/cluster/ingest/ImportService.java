@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.DatasetStatus;
@@ -12,9 +13,11 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.RowSchema;
 import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
@@ -36,18 +39,35 @@ public final class ImportService {
     private static final int MAX_COLUMN_NAME_LENGTH = 1024;
     private final NodeContext node;
     private final CatalogClient catalogClient;
+    private final ImportChecker checker;
 
-    ImportService(NodeContext node) {
+    ImportService(NodeContext node, ImportChecker checker) {
+        this.checker = checker;
         this.node = node;
         this.catalogClient = node.catalogClient();
     }
 
     /** Opens an import, or describes the one that {@code key} has opened. */
-    public ImportSession beginImport(String dataset, ImportRequest request, String key) {
+    public ImportSession beginImport(String dataset, ImportRequest request, String key, String requestId) {
         String parameters = "an import of dimension " + request.dimension();
-        Import opened = openImport(dataset, request, key, parameters);
-        if (opened.state() == Import.State.OPEN
-                && !opened.options().schema().equals(validateOptions(request).schema())) {
+        ImportCommands.BeginImport command = createCommand(dataset, request, key, parameters);
+        RowSchema schema = command.options().schema();
+        Import opened = openImport(
+                ClientRequest.create(
+                        requestId,
+                        "import",
+                        dataset,
+                        request.dimension(),
+                        request.expectedRowCount(),
+                        Boolean.TRUE.equals(request.labelled()),
+                        command.files().fingerprints(),
+                        command.files().allowsDuplicates(),
+                        schema.columnNames(),
+                        schema.normalized(),
+                        command.options().resumable()),
+                command);
+        // A key of catalog format 4 or older has no digest of these parameters.
+        if (opened.state() == Import.State.OPEN && !opened.options().schema().equals(schema)) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     "the idempotency key was already used with other values of column_names or normalized");
@@ -67,31 +87,63 @@ public final class ImportService {
         return List.of(catalogClient.callLeader(ImportSupervisor.LIST, true));
     }
 
-    /** Commits an import and returns its dataset. */
-    public DatasetStatus commitImport(long importId, int chunkCount) {
-        catalogClient.submitCommand(new ImportCommands.CommitImport(importId, chunkCount));
+    /** Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. */
+    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount) {
+        int lostFileCount = runRecordingRefusal(request, () -> checker.dropLostChunks(importId));
+        try {
+            catalogClient.submitCommand(request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount)));
+        } catch (ApiException error) {
+            if (lostFileCount == 0 || error.getCode() != ErrorCode.CONFLICT) {
+                throw error;
+            }
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "all replicas of " + lostFileCount + " files were lost before the commit, and their chunks must be"
+                            + " sent again: " + error.getMessage(),
+                    error);
+        }
+        return describeDataset(importId);
+    }
+
+    /** Runs {@code action}, which can refuse {@code request} without a command, and records such a refusal. */
+    <T> T runRecordingRefusal(ClientRequest request, Supplier<T> action) {
+        try {
+            return action.get();
+        } catch (ApiException error) {
+            if (Refusal.isDefinite(error)) {
+                catalogClient.submitCommand(request.createRefusalCommand(Refusal.fromError(error)));
+            }
+            throw error;
+        }
+    }
+
+    DatasetStatus describeDataset(long importId) {
         Catalog catalog = catalogClient.getCatalog();
         return catalog.describeDataset(catalog.requireImport(importId).dataset());
     }
 
-    /** Opens an import, or returns the one that {@code key} has opened for the same {@code parameters}. */
-    Import openImport(String dataset, ImportRequest request, String key, String parameters) {
+    /** Opens an import, or returns the one that the key of {@code command} has opened for the same parameters. */
+    Import openImport(ClientRequest request, ImportCommands.BeginImport command) {
+        long importId = catalogClient.submitCommand(
+                ImportSupervisor.BEGIN, new ImportSupervisor.BeginRequest(request, command));
+        return catalogClient.getCatalog().requireImport(importId);
+    }
+
+    /** Validates {@code request}. */
+    ImportCommands.BeginImport createCommand(String dataset, ImportRequest request, String key, String parameters) {
         if (!DATASET_NAME.matcher(dataset).matches()) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     "a dataset name has 1 to 128 letters, digits, '.', '_' or '-', and starts with a letter or digit");
         }
-        long importId = catalogClient.submitCommand(
-                ImportSupervisor.BEGIN,
-                new ImportCommands.BeginImport(
-                        key,
-                        parameters,
-                        dataset,
-                        request.dimension(),
-                        chooseChunkRowCount(request),
-                        validateFiles(request),
-                        validateOptions(request)));
-        return catalogClient.getCatalog().requireImport(importId);
+        return new ImportCommands.BeginImport(
+                key,
+                parameters,
+                dataset,
+                request.dimension(),
+                chooseChunkRowCount(request),
+                validateFiles(request),
+                validateOptions(request));
     }
 
     private List<String> listChunkEndpoints(long importId) {

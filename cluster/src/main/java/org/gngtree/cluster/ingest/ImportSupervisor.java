@@ -13,9 +13,11 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
@@ -37,9 +39,8 @@ public final class ImportSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ImportSupervisor.class);
 
     private static final Duration RPC_TIMEOUT = Duration.ofSeconds(10);
-    public static final RpcMethod<LeaderRequest<ImportCommands.BeginImport>, CommandResult> BEGIN =
-            LeaderRequest.defineMethod(
-                    "leader.begin-import", RPC_TIMEOUT, ImportCommands.BeginImport.class, CommandResult.class);
+    public static final RpcMethod<LeaderRequest<BeginRequest>, CommandResult> BEGIN =
+            LeaderRequest.defineMethod("leader.begin-import", RPC_TIMEOUT, BeginRequest.class, CommandResult.class);
     public static final RpcMethod<LeaderRequest<Boolean>, OpenImport[]> LIST =
             LeaderRequest.defineMethod("leader.list-imports", RPC_TIMEOUT, Boolean.class, OpenImport[].class);
 
@@ -98,19 +99,31 @@ public final class ImportSupervisor {
         }
     }
 
-    /** Commits {@code command} if its import fits on the disks. */
-    public CommandResult beginImport(ImportCommands.BeginImport command) {
-        return Tasks.runWithPermit(
-                admissionPermit,
-                () -> findRefusal(command).orElseGet(() -> {
-                    CommandResult result = leadership.appendCommand(command);
-                    recordKeepalive(result.value());
-                    return result;
-                }));
+    /** Commits the command of {@code begin} if its import fits on the disks, and otherwise records the refusal. */
+    public CommandResult beginImport(BeginRequest begin) {
+        return Tasks.runWithPermit(admissionPermit, () -> {
+            Optional<Refusal> refusal = findRefusal(begin.command);
+            if (refusal.isPresent()) {
+                return refuseImport(begin, refusal.get());
+            }
+            CommandResult result = leadership.appendCommand(begin.request.wrapCommand(begin.command));
+            recordKeepalive(result.value());
+            return result;
+        });
     }
 
     /** Returns a result instead of throwing, because callers answer a retryable exception by seeking another leader. */
-    private Optional<CommandResult> findRefusal(ImportCommands.BeginImport command) {
+    private CommandResult refuseImport(BeginRequest begin, Refusal refusal) {
+        if (refusal.code().isRetryable()) {
+            return CommandResult.createRefusal(refusal.code(), refusal.message());
+        }
+        return leadership.appendCommand(
+                begin.command.findImport(leadership.getCatalog()).isPresent()
+                        ? begin.request.createRefusalCommand(refusal)
+                        : begin.request.refuseCommand(begin.command, refusal));
+    }
+
+    private Optional<Refusal> findRefusal(ImportCommands.BeginImport command) {
         Catalog catalog = leadership.getCatalog();
         Import candidate = command.findImport(catalog).orElseGet(() -> command.createImport(0));
         long missingBytes = ImportUsage.measureImport(catalog, candidate).missingBytes();
@@ -138,7 +151,7 @@ public final class ImportSupervisor {
                                 replicaCount,
                                 workerCount,
                                 createAdvice(imports));
-        return Optional.of(CommandResult.createRefusal(
+        return Optional.of(new Refusal(
                 workerCount < replicaCount ? ErrorCode.UNAVAILABLE : ErrorCode.INSUFFICIENT_SPACE, message));
     }
 
@@ -218,6 +231,9 @@ public final class ImportSupervisor {
                 idleTime.toSeconds(),
                 stored.options().resumable());
     }
+
+    /** An attempt to open or resume an import. */
+    public record BeginRequest(ClientRequest request, ImportCommands.BeginImport command) {}
 
     private record Activity(int partCount, long nanoTime) {}
 }

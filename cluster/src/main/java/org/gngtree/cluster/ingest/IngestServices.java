@@ -21,14 +21,15 @@ public record IngestServices(
             BlobReplicator replicator,
             LabelStore labelStore,
             AllowedSources sources) {
-        ImportService imports = new ImportService(node);
+        ImportChecker checker = new ImportChecker(node, store);
+        ImportService imports = new ImportService(node, checker);
         ChunkWriter chunkWriter = new ChunkWriter(node, store, replicator);
         SourceReader sourceReader = new SourceReader(node, sources);
         return new IngestServices(
                 imports,
-                new UploadService(node, chunkWriter, labelStore),
-                new FileLoader(node, sourceReader, chunkWriter, labelStore),
+                new UploadService(node, imports, chunkWriter, labelStore),
+                new FileLoader(node, imports, sourceReader, chunkWriter, labelStore),
                 new FileDigester(node, sourceReader),
-                new DatasetGenerator(node, imports, chunkWriter, replicator));
+                new DatasetGenerator(node, imports, checker, chunkWriter, replicator));
     }
 }

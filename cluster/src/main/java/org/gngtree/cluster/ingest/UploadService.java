@@ -12,6 +12,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.StoredChunk;
@@ -50,12 +51,14 @@ public final class UploadService {
     private static final HedgePolicy UPLOAD_HEDGE = new HedgePolicy(Duration.ofSeconds(20), 1, Duration.ofSeconds(20));
 
     private final NodeContext node;
+    private final ImportService imports;
     private final UploadBuffers buffers;
     private final ChunkWriter chunkWriter;
     private final LabelStore labelStore;
 
-    UploadService(NodeContext node, ChunkWriter chunkWriter, LabelStore labelStore) {
+    UploadService(NodeContext node, ImportService imports, ChunkWriter chunkWriter, LabelStore labelStore) {
         this.node = node;
+        this.imports = imports;
         this.buffers = new UploadBuffers(node);
         this.chunkWriter = chunkWriter;
         this.labelStore = labelStore;
@@ -64,11 +67,12 @@ public final class UploadService {
     }
 
     /** Validates {@code rows}, stores them on all replicas and records the chunk. */
-    public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
+    public void uploadChunk(
+            ClientRequest clientRequest, long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
         if (fileName != null) {
             ImportLimits.checkFileName(fileName);
         }
-        Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireImport(importId));
+        Catalog catalog = requireImport(clientRequest, importId);
         Import openImport = catalog.requireOpenImport(importId);
         int rowCount =
                 node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> validateRows(openImport, chunkIndex, rows));
@@ -76,6 +80,7 @@ public final class UploadService {
         buffers.offerBytes(
                 rows,
                 handle -> storeOnWorker(
+                        clientRequest,
                         importId,
                         chunkIndex,
                         worker -> node.peers()
@@ -84,8 +89,8 @@ public final class UploadService {
     }
 
     /** Validates the {@code labels} of a chunk, stores them on all replicas and records them. */
-    public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
-        Catalog catalog = node.catalogClient().requireCatalog(candidate -> candidate.requireImport(importId));
+    public void uploadLabels(ClientRequest clientRequest, long importId, int chunkIndex, List<String> labels) {
+        Catalog catalog = requireImport(clientRequest, importId);
         Import openImport = catalog.requireOpenImport(importId);
         ImportLimits.checkChunkIndex(chunkIndex);
         Arguments.checkRange(
@@ -101,11 +106,21 @@ public final class UploadService {
                     LabelsRequest request =
                             new LabelsRequest(catalog.revision(), importId, chunkIndex, offsetHandle, textHandle);
                     storeOnWorker(
-                            importId, chunkIndex, worker -> node.peers().callNode(worker, UPLOAD_LABELS, request));
+                            clientRequest,
+                            importId,
+                            chunkIndex,
+                            worker -> node.peers().callNode(worker, UPLOAD_LABELS, request));
                 }));
     }
 
-    private void storeOnWorker(long importId, int chunkIndex, Function<String, StoredChunk> upload) {
+    /** Of the refusals before the chunk is stored, only this one depends on a state that can change. */
+    private Catalog requireImport(ClientRequest clientRequest, long importId) {
+        return imports.runRecordingRefusal(
+                clientRequest, () -> node.catalogClient().requireCatalog(catalog -> catalog.requireImport(importId)));
+    }
+
+    private void storeOnWorker(
+            ClientRequest clientRequest, long importId, int chunkIndex, Function<String, StoredChunk> upload) {
         List<String> workers = ChunkWorkers.listWorkers(node, importId, chunkIndex);
         if (workers.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no worker is reachable");
@@ -116,7 +131,8 @@ public final class UploadService {
         Scatter<Integer, StoredChunk> scatter = new Scatter<>(
                 node.scheduler(), UPLOAD_HEDGE, index -> targets, (worker, indexes) -> upload.apply(worker));
         node.catalogClient()
-                .submitCommand(new ImportCommands.AddChunks(importId, scatter.collectReplies(List.of(chunkIndex))));
+                .submitCommand(clientRequest.wrapCommand(
+                        new ImportCommands.AddChunks(importId, scatter.collectReplies(List.of(chunkIndex)))));
     }
 
     private static int validateRows(Import openImport, int chunkIndex, byte[] rows) {

@@ -173,8 +173,8 @@ public final class CatalogClient {
     }
 
     /** Like {@link #submitCommand(Command)}, for a command that the leader checks in the handler of {@code method}. */
-    public <C extends Command> long submitCommand(RpcMethod<LeaderRequest<C>, CommandResult> method, C command) {
-        CommandResult result = callLeader(method, command);
+    public <Q> long submitCommand(RpcMethod<LeaderRequest<Q>, CommandResult> method, Q body) {
+        CommandResult result = callLeader(method, body);
         long value = result.requireValue();
         awaitPosition(result.position());
         return value;

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Set;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.cluster.catalog.CatalogUpdate;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.HistoryPosition;
@@ -29,11 +30,13 @@ public final class LeaderMethods {
             LeaderRequest.defineMethod("leader.register", TIMEOUT, Registration.class, HistoryPosition.class);
     public static final RpcMethod<LeaderRequest<Boolean>, ClusterStatus> GET_STATUS =
             LeaderRequest.defineMethod("leader.status", TIMEOUT, Boolean.class, ClusterStatus.class);
-    public static final RpcMethod<LeaderRequest<MemberCommands.RemoveNode>, CommandResult> REMOVE_NODE =
-            LeaderRequest.defineMethod(
-                    "leader.remove-node", TIMEOUT, MemberCommands.RemoveNode.class, CommandResult.class);
+    public static final RpcMethod<LeaderRequest<RemovalRequest>, CommandResult> REMOVE_NODE =
+            LeaderRequest.defineMethod("leader.remove-node", TIMEOUT, RemovalRequest.class, CommandResult.class);
 
     private LeaderMethods() {}
+
+    /** An attempt to remove a node. */
+    public record RemovalRequest(ClientRequest request, MemberCommands.RemoveNode command) {}
 
     /** Asks for the changes after a revision. With {@code linearizable}, they include every earlier commit. */
     public record SyncRequest(

@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -22,9 +23,11 @@ import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
+import org.gngtree.cluster.runtime.Tasks;
 
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
@@ -44,6 +47,9 @@ public final class Leadership {
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
+
+    /** Keeps one attempt of a removal from being refused while another changes the consensus group. */
+    private final Semaphore removalPermit = new Semaphore(1, true);
 
     public Leadership(NodeContext node, ReplicatedLog log, CatalogStateMachine stateMachine, long term) {
         this.node = node;
@@ -147,20 +153,34 @@ public final class Leadership {
     }
 
     /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
-    public CommandResult removeNode(MemberCommands.RemoveNode command) {
-        awaitLog(log.awaitReadBarrier());
-        Catalog catalog = getCatalog();
-        if (!command.isKeyUsedIn(catalog)) {
-            String name = command.node();
-            Member member = catalog.requireMember(name);
-            if (!hasHeartbeatTimedOut(name)) {
-                throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
+    public CommandResult removeNode(LeaderMethods.RemovalRequest removal) {
+        return Tasks.runWithPermit(removalPermit, () -> {
+            awaitLog(log.awaitReadBarrier());
+            Catalog catalog = getCatalog();
+            MemberCommands.RemoveNode command = removal.command();
+            if (!command.isKeyUsedIn(catalog)
+                    && removal.request().findRefusal(catalog).isEmpty()) {
+                try {
+                    prepareRemoval(catalog, command.node());
+                } catch (ApiException error) {
+                    if (!Refusal.isDefinite(error)) {
+                        throw error;
+                    }
+                    return appendCommand(removal.request().refuseCommand(command, Refusal.fromError(error)));
+                }
             }
-            if (member.descriptor().role() == NodeRole.COORDINATOR) {
-                awaitLog(log.removeMember(name));
-            }
+            return appendCommand(removal.request().wrapCommand(command));
+        });
+    }
+
+    private void prepareRemoval(Catalog catalog, String name) {
+        Member member = catalog.requireMember(name);
+        if (!hasHeartbeatTimedOut(name)) {
+            throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
         }
-        return appendCommand(command);
+        if (member.descriptor().role() == NodeRole.COORDINATOR) {
+            awaitLog(log.removeMember(name));
+        }
     }
 
     /** Polls the late nodes, and recomputes the set of unresponsive nodes that sync replies carry. */

@@ -26,6 +26,7 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.schedule.ScheduleRunner;
+import org.gngtree.cluster.schedule.Schedules;
 import org.gngtree.cluster.storage.BlobReplicator;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.InputCheck;
@@ -76,6 +77,10 @@ final class Coordinator {
         registerLeaderHandler(LeaderMethods.REGISTER, Leadership::registerNode);
         registerLeaderHandler(LeaderMethods.SUBMIT, Leadership::appendCommand);
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
+        registerLeaderHandler(
+                Schedules.SET,
+                (leadership, request) -> leadership.appendCommand(
+                        request.createCommand(node.scheduler().getEpochMillis())));
         registerLeaderHandler(
                 LeaderMethods.GET_STATUS,
                 (leadership, _) -> ClusterInspector.describeCluster(node, leadership, replicator));

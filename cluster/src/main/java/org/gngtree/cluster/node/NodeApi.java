@@ -1,6 +1,8 @@
 package org.gngtree.cluster.node;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildRequest;
@@ -30,10 +32,14 @@ import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.DatasetCommands;
 import org.gngtree.cluster.catalog.ImportCommands;
 import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.RequestCommands;
+import org.gngtree.cluster.catalog.Schedule;
 import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.cluster.ingest.IngestServices;
 import org.gngtree.cluster.membership.CatalogClient;
@@ -45,6 +51,7 @@ import org.gngtree.cluster.profile.BuildProfiler;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.query.receiver.QueryService;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.schedule.Schedules;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.cluster.verify.VersionVerifier;
@@ -92,22 +99,26 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public ImportSession beginImport(String dataset, ImportRequest request, @Nullable String idempotencyKey) {
-        return ingest.imports().beginImport(dataset, request, resolveKey(idempotencyKey));
+        String key = resolveKey(idempotencyKey);
+        // The key of a resumable import outlives a call, so a refusal must not be final for it.
+        String requestId = resolveRequestId(Boolean.FALSE.equals(request.resumable()) ? key : resolveKey(null));
+        return ingest.imports().beginImport(dataset, request, key, requestId);
     }
 
     @Override
     public void uploadChunk(long importId, int chunkIndex, @Nullable String fileName, byte[] rows) {
-        ingest.uploads().uploadChunk(importId, chunkIndex, fileName, rows);
+        ingest.uploads()
+                .uploadChunk(identifyImportStep("upload", importId, chunkIndex), importId, chunkIndex, fileName, rows);
     }
 
     @Override
     public void uploadLabels(long importId, int chunkIndex, List<String> labels) {
-        ingest.uploads().uploadLabels(importId, chunkIndex, labels);
+        ingest.uploads().uploadLabels(identifyImportStep("labels", importId, chunkIndex), importId, chunkIndex, labels);
     }
 
     @Override
     public void loadFiles(long importId, LoadRequest request) {
-        ingest.fileLoader().loadFiles(importId, request);
+        ingest.fileLoader().loadFiles(identifyImportStep("load", importId, request), importId, request);
     }
 
     @Override
@@ -122,22 +133,29 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public DatasetStatus commitImport(long importId, int chunkCount) {
-        return ingest.imports().commitImport(importId, chunkCount);
+        return ingest.imports().commitImport(identifyImportStep("commit", importId, chunkCount), importId, chunkCount);
     }
 
     @Override
     public void acknowledgeImport(long importId) {
-        catalogClient.submitCommand(new ImportCommands.AcknowledgeImport(importId));
+        catalogClient.submitCommand(identifyImportStep("acknowledge", importId)
+                .wrapCommand(new ImportCommands.AcknowledgeImport(importId)));
     }
 
     @Override
-    public void abortImport(long importId) {
-        catalogClient.submitCommand(new ImportCommands.AbortImport(importId));
+    public void abortImport(long importId, @Nullable String idempotencyKey) {
+        submitRequest(
+                idempotencyKey,
+                key -> new RequestCommands.ApplyOnce(
+                        "abort/" + key, "aborting import " + importId, new ImportCommands.AbortImport(importId)),
+                "abort",
+                importId);
     }
 
     @Override
     public DatasetStatus generateDataset(String dataset, GenerateRequest request, @Nullable String idempotencyKey) {
-        return ingest.generator().generateDataset(dataset, request, resolveKey(idempotencyKey));
+        String key = resolveKey(idempotencyKey);
+        return ingest.generator().generateDataset(dataset, request, key, resolveRequestId(key));
     }
 
     @Override
@@ -155,23 +173,34 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public void deleteDataset(String dataset, @Nullable String idempotencyKey) {
-        catalogClient.submitCommand(new DatasetCommands.DeleteDataset(resolveKey(idempotencyKey), dataset));
+        submitRequest(idempotencyKey, key -> new DatasetCommands.DeleteDataset(key, dataset), "delete", dataset);
         versionLoader.activateRevision(node.getCatalog().revision());
     }
 
     @Override
     public DatasetStatus setRetention(String dataset, int versionCount, @Nullable String idempotencyKey) {
         Arguments.checkRange("version_count", versionCount, 1, MAX_RETAINED_VERSION_COUNT);
-        catalogClient.submitCommand(
-                new DatasetCommands.SetRetention(resolveKey(idempotencyKey), dataset, versionCount));
-        return node.getCatalog().describeDataset(dataset);
+        submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.SetRetention(key, dataset, versionCount),
+                "retention",
+                dataset,
+                versionCount);
+        Catalog catalog = node.getCatalog();
+        versionLoader.activateRevision(catalog.revision());
+        return catalog.describeDataset(dataset);
     }
 
     @Override
     public DatasetStatus rollBackDataset(
             String dataset, long version, boolean allowRemovedFiles, @Nullable String idempotencyKey) {
-        catalogClient.submitCommand(
-                new DatasetCommands.RollBack(resolveKey(idempotencyKey), dataset, version, allowRemovedFiles));
+        submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.RollBack(key, dataset, version, allowRemovedFiles),
+                "rollback",
+                dataset,
+                version,
+                allowRemovedFiles);
         Catalog catalog = node.getCatalog();
         versionLoader.activateRevision(catalog.revision());
         return catalog.describeDataset(dataset);
@@ -190,15 +219,23 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public DatasetStatus removeFile(String dataset, long fileId) {
-        catalogClient.submitCommand(new DatasetCommands.RemoveFile(resolveKey(null), dataset, fileId));
+    public DatasetStatus removeFile(String dataset, long fileId, @Nullable String idempotencyKey) {
+        submitRequest(
+                idempotencyKey,
+                key -> new DatasetCommands.RemoveFile(key, dataset, fileId),
+                "remove-file",
+                dataset,
+                fileId);
         return node.getCatalog().describeDataset(dataset);
     }
 
     @Override
     public ScheduleStatus setSchedule(String dataset, ScheduleRequest request, @Nullable String idempotencyKey) {
-        catalogClient.submitCommand(Schedules.createCommand(
-                resolveKey(idempotencyKey), dataset, request, node.scheduler().getEpochMillis()));
+        Schedule.Definition definition = Schedules.createDefinition(request);
+        String key = resolveKey(idempotencyKey);
+        ClientRequest clientRequest =
+                ClientRequest.create(resolveRequestId(key), "schedule", dataset, definition.describeParameters());
+        catalogClient.submitCommand(Schedules.SET, new Schedules.SetRequest(clientRequest, key, dataset, definition));
         return Schedules.describeSchedule(
                 node.getCatalog(), dataset, node.scheduler().getEpochMillis());
     }
@@ -217,14 +254,25 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public void deleteSchedule(String dataset, @Nullable String idempotencyKey) {
-        catalogClient.submitCommand(new ScheduleCommands.DeleteSchedule(resolveKey(idempotencyKey), dataset));
+        submitRequest(
+                idempotencyKey, key -> new ScheduleCommands.DeleteSchedule(key, dataset), "delete-schedule", dataset);
     }
 
     @Override
     public BuildStatus submitBuild(String dataset, BuildRequest request, @Nullable String idempotencyKey) {
         BuildCommands.checkRequest(request);
-        long buildId = catalogClient.submitCommand(BuildCommands.SubmitBuild.fromRequest(
-                resolveKey(idempotencyKey), dataset, request, node.scheduler().getEpochMillis()));
+        String key = resolveKey(idempotencyKey);
+        BuildCommands.SubmitBuild command = BuildCommands.SubmitBuild.fromRequest(
+                key, dataset, request, node.scheduler().getEpochMillis());
+        long buildId = submitRequest(
+                key,
+                _ -> command,
+                "build",
+                dataset,
+                command.seed(),
+                command.leafSize(),
+                command.partitionCount(),
+                command.plan().withoutDefaults());
         return node.getCatalog().requireBuild(buildId).toStatus();
     }
 
@@ -246,9 +294,14 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public BuildStatus cancelBuild(long buildId) {
-        catalogClient.submitCommand(
-                new BuildCommands.FinishBuild(buildId, BuildState.CANCELLED, Build.Outcome.createUncommitted(null)));
+    public BuildStatus cancelBuild(long buildId, @Nullable String idempotencyKey) {
+        Command command =
+                new BuildCommands.FinishBuild(buildId, BuildState.CANCELLED, Build.Outcome.createUncommitted(null));
+        submitRequest(
+                idempotencyKey,
+                key -> new RequestCommands.ApplyOnce("cancel/" + key, "cancelling build " + buildId, command),
+                "cancel",
+                buildId);
         return node.getCatalog().requireBuild(buildId).toStatus();
     }
 
@@ -314,14 +367,48 @@ final class NodeApi implements ClusterApi {
     public void setDraining(String worker, boolean draining, @Nullable String idempotencyKey) {
         int minWorkerCount =
                 Math.min(Placement.MAX_REPLICA_COUNT, node.settings().initialWorkerCount());
-        catalogClient.submitCommand(
-                new MemberCommands.SetDraining(resolveKey(idempotencyKey), worker, draining, minWorkerCount));
+        submitRequest(
+                idempotencyKey,
+                key -> new MemberCommands.SetDraining(key, worker, draining, minWorkerCount),
+                "draining",
+                worker,
+                draining);
     }
 
     @Override
     public void removeNode(String name, @Nullable String idempotencyKey) {
+        String key = resolveKey(idempotencyKey);
         catalogClient.submitCommand(
-                LeaderMethods.REMOVE_NODE, new MemberCommands.RemoveNode(resolveKey(idempotencyKey), name));
+                LeaderMethods.REMOVE_NODE,
+                new LeaderMethods.RemovalRequest(
+                        ClientRequest.create(resolveRequestId(key), "remove-node", name),
+                        new MemberCommands.RemoveNode(key, name)));
+    }
+
+    /** Commits the command that {@code commandFactory} creates for the key. See {@link ClientRequest} for {@code parameters}. */
+    private long submitRequest(
+            @Nullable String clientKey, Function<String, Command> commandFactory, Object... parameters) {
+        String key = resolveKey(clientKey);
+        return catalogClient.submitCommand(
+                ClientRequest.create(resolveRequestId(key), parameters).wrapCommand(commandFactory.apply(key)));
+    }
+
+    /** Identifies a write that is idempotent by itself, so that its key only makes a refusal final. */
+    private ClientRequest identifyImportStep(Object... parameters) {
+        return ClientRequest.create(
+                resolveRequestId(resolveKey(RequestContext.getCurrent().idempotencyKey())), parameters);
+    }
+
+    /**
+     * Returns the id of the write that the calling thread serves. It throws if the client has given up on this attempt,
+     * which may have waited in the socket of a paused node and would undo the client's later writes.
+     */
+    private static String resolveRequestId(String defaultId) {
+        RequestContext context = RequestContext.getCurrent();
+        context.checkClientConnected();
+        String requestId = Objects.requireNonNullElse(context.requestId(), defaultId);
+        Arguments.checkRange("the length of the request id", requestId.length(), 1, MAX_KEY_LENGTH);
+        return requestId;
     }
 
     /** Returns the client's idempotency key, or a random one that makes this node's own retries safe. */

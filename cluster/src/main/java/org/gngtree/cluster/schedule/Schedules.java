@@ -1,5 +1,6 @@
 package org.gngtree.cluster.schedule;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -12,21 +13,38 @@ import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.ScheduleStatus;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.CommandResult;
 import org.gngtree.cluster.catalog.Schedule;
 import org.gngtree.cluster.catalog.ScheduleCommands;
+import org.gngtree.cluster.membership.LeaderRequest;
+import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the API's records and the catalog's schedules. */
 public final class Schedules {
+    /** The leader creates the timeline, because only its clock runs the schedule. */
+    public static final RpcMethod<LeaderRequest<SetRequest>, CommandResult> SET = LeaderRequest.defineMethod(
+            "leader.set-schedule", Duration.ofSeconds(10), SetRequest.class, CommandResult.class);
+
     private static final String DEFAULT_TIME_ZONE = "UTC";
     private static final int DEFAULT_OVERDUE_AFTER_SECONDS = 3600;
 
     private Schedules() {}
 
-    /** Validates {@code request}, and returns the command that makes its due times after {@code nowEpochMillis} run. */
-    public static Command createCommand(String key, String dataset, ScheduleRequest request, long nowEpochMillis) {
+    /** An attempt to set a schedule. */
+    public record SetRequest(ClientRequest request, String key, String dataset, Schedule.Definition definition) {
+        /** Returns the command that makes the due times after {@code nowEpochMillis} run. */
+        public Command createCommand(long nowEpochMillis) {
+            return request.wrapCommand(new ScheduleCommands.SetSchedule(
+                    key, dataset, definition, new RunPlanner(definition).createTimeline(nowEpochMillis)));
+        }
+    }
+
+    /** Validates {@code request}, and fills in its defaults. */
+    public static Schedule.Definition createDefinition(ScheduleRequest request) {
         Schedule.Definition definition = new Schedule.Definition(
                 Arguments.checkPresent("cron", request.cron()).strip().replaceAll("\\s+", " "),
                 Objects.requireNonNullElse(request.timeZone(), DEFAULT_TIME_ZONE),
@@ -34,8 +52,9 @@ public final class Schedules {
                 Objects.requireNonNullElse(request.overdueAfterSeconds(), DEFAULT_OVERDUE_AFTER_SECONDS));
         BuildCommands.checkRequest(definition.build());
         Arguments.checkRange("overdue_after_seconds", definition.overdueAfterSeconds(), 1, Integer.MAX_VALUE);
-        return new ScheduleCommands.SetSchedule(
-                key, dataset, definition, new RunPlanner(definition).createTimeline(nowEpochMillis));
+        // An invalid expression is refused even without a leader.
+        new DueTimes(definition.cron(), definition.timeZone()).findNext(0);
+        return definition;
     }
 
     /** Returns the status of every schedule, ordered by dataset name. */

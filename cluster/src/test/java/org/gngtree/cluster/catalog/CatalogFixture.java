@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.cluster.schedule.Schedules;
 import org.jspecify.annotations.Nullable;
 
 /** Drives dataset "d" through a state machine with encoded commands. Every chunk has ten rows. */
@@ -45,7 +47,13 @@ final class CatalogFixture {
                 addBlob(importId, index, BlobNames.getLabelsName(importId, index, 0), null);
             }
         }
-        applyCommand(new ImportCommands.CommitImport(importId, fileNames.length));
+        applyCommand(new ImportCommands.CommitImport(importId, fileNames.length, true, null));
+    }
+
+    void setSchedule(ScheduleRequest request, long nowEpochMillis) {
+        String key = createKey();
+        applyCommand(new Schedules.SetRequest(ClientRequest.create(key), key, "d", Schedules.createDefinition(request))
+                .createCommand(nowEpochMillis));
     }
 
     long submitBuild() {

@@ -171,7 +171,7 @@ class CatalogTest {
             applyCommand(
                     new ImportCommands.AddChunks(importId, List.of(createChunk(importId, index, rowCounts[index]))));
         }
-        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length));
+        applyCommand(new ImportCommands.CommitImport(importId, rowCounts.length, true, null));
     }
 
     private static StoredChunk createChunk(long importId, int index, int rowCount) {

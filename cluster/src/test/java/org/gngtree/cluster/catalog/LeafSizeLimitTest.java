@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.ScheduleRequest;
-import org.gngtree.cluster.schedule.Schedules;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,8 +34,7 @@ class LeafSizeLimitTest {
     void refusesScheduleWhoseBuildsWouldBeRefused() {
         ScheduleRequest request = new ScheduleRequest("0 * * * *", null, new BuildRequest(null, null, 4097), null);
 
-        assertThatThrownBy(() -> fixture.applyCommand(Schedules.createCommand("key", "d", request, 0)))
-                .hasMessage(EXPECTED_MESSAGE);
+        assertThatThrownBy(() -> fixture.setSchedule(request, 0)).hasMessage(EXPECTED_MESSAGE);
     }
 
     private long submitBuild(int leafSize) {

@@ -42,7 +42,7 @@ class RepeatedImportTest {
     @Test
     void releasedEntryAppendsOtherContentsOfPresentFile() {
         commitImport(storeFile(false));
-        fixture.applyCommand(new ImportCommands.CommitImport(storeFile("f2", false, RowSchema.NONE), 1, null));
+        fixture.applyCommand(new ImportCommands.CommitImport(storeFile("f2", false, RowSchema.NONE), 1, null, null));
 
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(20);
     }
@@ -124,6 +124,6 @@ class RepeatedImportTest {
     }
 
     private void commitImport(long importId) {
-        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1));
+        fixture.applyCommand(new ImportCommands.CommitImport(importId, 1, true, null));
     }
 }

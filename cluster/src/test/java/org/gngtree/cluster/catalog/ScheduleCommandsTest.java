@@ -115,7 +115,7 @@ class ScheduleCommandsTest {
     }
 
     private void setSchedule(ScheduleRequest request, long nowEpochMillis) {
-        fixture.applyCommand(Schedules.createCommand(fixture.createKey(), "d", request, nowEpochMillis));
+        fixture.setSchedule(request, nowEpochMillis);
     }
 
     private ScheduleStatus getStatus(long nowEpochMillis) {

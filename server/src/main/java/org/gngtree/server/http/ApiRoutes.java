@@ -73,7 +73,9 @@ final class ApiRoutes {
                         request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
                 Route.createEmpty(
                         "POST /v1/imports/{id}/acknowledge", request -> api.acknowledgeImport(request.getLong("id"))),
-                Route.createEmpty("DELETE /v1/imports/{id}", request -> api.abortImport(request.getLong("id"))),
+                Route.createEmpty(
+                        "DELETE /v1/imports/{id}",
+                        request -> api.abortImport(request.getLong("id"), request.getIdempotencyKey())),
                 Route.createJson(
                         "POST /v1/datasets/{name}/generate",
                         request -> api.generateDataset(
@@ -99,7 +101,8 @@ final class ApiRoutes {
                         request -> Map.of("files", api.listFileIdentities(request.getString("name")))),
                 Route.createJson(
                         "DELETE /v1/datasets/{name}/files/{id}",
-                        request -> api.removeFile(request.getString("name"), request.getLong("id"))),
+                        request -> api.removeFile(
+                                request.getString("name"), request.getLong("id"), request.getIdempotencyKey())),
                 Route.createJson(
                         "PUT /v1/datasets/{name}/retention?version_count",
                         request -> api.setRetention(
@@ -139,7 +142,9 @@ final class ApiRoutes {
                 Route.createJson("GET /v1/builds", _ -> Map.of("builds", api.listBuilds())),
                 Route.createJson("GET /v1/builds/{id}", request -> api.getBuild(request.getLong("id"))),
                 Route.createJson("GET /v1/builds/{id}/profile", request -> api.getBuildProfile(request.getLong("id"))),
-                Route.createJson("POST /v1/builds/{id}/cancel", request -> api.cancelBuild(request.getLong("id"))));
+                Route.createJson(
+                        "POST /v1/builds/{id}/cancel",
+                        request -> api.cancelBuild(request.getLong("id"), request.getIdempotencyKey())));
     }
 
     private static List<Route> createScheduleRoutes(ClusterApi api) {

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The input of a route. Invalid input throws an {@link ApiException} that names the field or parameter. */
 interface Exchange {
-    String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
 
     /** Returns a path parameter, or else a query parameter. */
     @Nullable

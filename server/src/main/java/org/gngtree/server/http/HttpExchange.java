@@ -11,6 +11,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ final class HttpExchange implements Exchange {
 
     @Override
     public @Nullable String getIdempotencyKey() {
-        return request.getHeaders().get(IDEMPOTENCY_KEY_HEADER);
+        return request.getHeaders().get(ApiHeaders.IDEMPOTENCY_KEY);
     }
 
     @Override

@@ -2,6 +2,8 @@ package org.gngtree.server.http;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.Problem;
 import tools.jackson.databind.node.ArrayNode;
@@ -10,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Derives the OpenAPI 3.1 document from the route table and the API's records. */
 final class OpenApiDocument {
     private static final String SECURITY_SCHEME = "token";
+    private static final Set<String> HEADER_NAMES = Set.of(ApiHeaders.IDEMPOTENCY_KEY, ApiHeaders.REQUEST_ID);
 
     private final ObjectNode document = ApiJson.MAPPER.createObjectNode();
     private final JsonSchemas schemas = new JsonSchemas();
@@ -56,7 +59,7 @@ final class OpenApiDocument {
             parameters
                     .addObject()
                     .put("name", parameter.name())
-                    .put("in", parameter.name().equals(Exchange.IDEMPOTENCY_KEY_HEADER) ? "header" : location)
+                    .put("in", HEADER_NAMES.contains(parameter.name()) ? "header" : location)
                     .put("required", parameter.required())
                     .set("schema", schemas.createSchema(parameter.type()));
         }

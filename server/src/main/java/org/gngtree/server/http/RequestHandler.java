@@ -13,8 +13,10 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ final class RequestHandler extends Handler.Abstract {
     private final AccessControl accessControl;
     private final Admission admission;
     private final RequestMonitor monitor;
+    private final ActiveRequests activeRequests = new ActiveRequests();
     private final ProblemResponses problems = new ProblemResponses();
 
     RequestHandler(Router router, AccessControl accessControl, Admission admission, RequestMonitor monitor) {
@@ -54,7 +57,7 @@ final class RequestHandler extends Handler.Abstract {
             try {
                 Route route = router.findRoute(
                         request.getMethod(), request.getHttpURI().getPath(), exchange.getParameters());
-                serveRoute(route, exchange, request, response);
+                activeRequests.runTracked(request, response, () -> serveRoute(route, exchange, request, response));
             } catch (ApiException error) {
                 if (response.isCommitted()) {
                     // The connection ends without the last chunk, so the client cannot mistake the part for a whole
@@ -80,7 +83,11 @@ final class RequestHandler extends Handler.Abstract {
             exchange.parseQueryParameters(route.queryParameters());
             admission.runAdmitted(route.loadClass(), request, (memory, pace) -> {
                 exchange.admitBody(memory, pace);
-                Object result = runOperation(route, exchange);
+                RequestContext context = new RequestContext(
+                        request.getHeaders().get(ApiHeaders.REQUEST_ID),
+                        exchange.getIdempotencyKey(),
+                        new ClientConnection(request, response)::isOpen);
+                Object result = context.<@Nullable Object>callAsCurrent(() -> runOperation(route, exchange));
                 Runnable sender = () -> {
                     monitor.recordSuccess(call, result);
                     sendResult(route, result, response, pace);

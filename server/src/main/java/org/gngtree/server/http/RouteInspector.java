@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ClusterApi;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ final class RouteInspector implements Exchange {
 
     @Override
     public @Nullable String getIdempotencyKey() {
-        return getOptionalString(IDEMPOTENCY_KEY_HEADER);
+        return getOptionalString(ApiHeaders.IDEMPOTENCY_KEY);
     }
 
     @Override
@@ -94,12 +95,21 @@ final class RouteInspector implements Exchange {
         bodyType = null;
         apiMethod = null;
         Object result = route.operation().apply(this);
+        if (route.changesState()) {
+            getIdempotencyKey();
+            getOptionalString(ApiHeaders.REQUEST_ID);
+        }
         Method method = Objects.requireNonNull(apiMethod, route.path() + " calls no method of ClusterApi");
         String resultField = result instanceof Map<?, ?> wrapper
                 ? (String) wrapper.keySet().iterator().next()
                 : null;
         return new Description(
-                route, method.getName(), List.copyOf(parameters), bodyType, method.getGenericReturnType(), resultField);
+                route,
+                method.getName(),
+                parameters.stream().distinct().toList(),
+                bodyType,
+                method.getGenericReturnType(),
+                resultField);
     }
 
     private <T> T addParameter(String name, Class<T> type, boolean required, T placeholder) {

@@ -48,7 +48,7 @@ class ApiRoutesTest {
                     PUT /v1/imports/4/chunks/2/labels | {"labels":["a","<b>"]} | 204 | uploadLabels[4,2,["a","<b>"]]
                     POST /v1/imports/4/commit?chunk_count=3 | '' | 200 | commitImport[4,3]
                     POST /v1/imports/4/acknowledge | '' | 204 | acknowledgeImport[4]
-                    DELETE /v1/imports/4 | '' | 204 | abortImport[4]
+                    DELETE /v1/imports/4 | '' | 204 | abortImport[4,"key"]
                     POST /v1/datasets/d/generate | {"count":9,"distribution":"x","seed":1} | 200 | generateDataset["d",{"count":9,"distribution":"x","seed":1},"key"]
                     GET /v1/datasets | '' | 200 | listDatasets
                     GET /v1/datasets/a%20b | '' | 200 | getDataset["a b"]
@@ -57,7 +57,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/rollback?version=2 | '' | 200 | rollBackDataset["d",2,false,"key"]
                     POST /v1/datasets/d/rollback?version=2&allow_removed_files=true | '' | 200 | rollBackDataset["d",2,true,"key"]
                     GET /v1/datasets/d/files | '' | 200 | listFiles["d"]
-                    DELETE /v1/datasets/d/files/3 | '' | 200 | removeFile["d",3]
+                    DELETE /v1/datasets/d/files/3 | '' | 200 | removeFile["d",3,"key"]
                     PUT /v1/datasets/d/schedule | {"cron":"0 2 * * *","build":{"seed":2}} | 200 | setSchedule["d",{"cron":"0 2 * * *","build":{"seed":2}},"key"]
                     GET /v1/datasets/d/schedule | '' | 200 | getSchedule["d"]
                     DELETE /v1/datasets/d/schedule | '' | 204 | deleteSchedule["d","key"]
@@ -66,7 +66,7 @@ class ApiRoutesTest {
                     POST /v1/datasets/d/builds | '' | 202 | submitBuild["d",{},"key"]
                     GET /v1/builds/5 | '' | 200 | getBuild[5]
                     GET /v1/builds | '' | 200 | listBuilds
-                    POST /v1/builds/5/cancel | '' | 200 | cancelBuild[5]
+                    POST /v1/builds/5/cancel | '' | 200 | cancelBuild[5,"key"]
                     POST /v1/datasets/d/query | {"type":"knn","vector":[1],"min_version":2} | 200 | runQuery["d",{"type":"knn","vector":[1.0],"min_version":2}]
                     POST /v1/datasets/d/query-batch | {"queries":[{"k":1}],"version":2} | 200 | runQueryBatch["d",{"queries":[{"k":1}],"version":2}]
                     POST /v1/datasets/d/scan-batch | {"queries":[{"k":1}],"version":2} | 200 | runScanBatch["d",{"queries":[{"k":1}],"version":2}]

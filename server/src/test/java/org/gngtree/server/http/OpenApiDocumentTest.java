@@ -45,7 +45,7 @@ class OpenApiDocumentTest {
 
         JsonNode submission =
                 document.get("paths").get("/v1/datasets/{name}/builds").get("post");
-        assertThat(listParameters(submission, "header")).containsExactly("Idempotency-Key");
+        assertThat(listParameters(submission, "header")).containsExactly("Idempotency-Key", "Gngtree-Request-Id");
         assertThat(submission.get("security")).hasToString("[{\"token\":[\"admin\"]}]");
         assertThat(submission.get("requestBody").findValuesAsString("$ref"))
                 .containsExactly("#/components/schemas/BuildRequest");

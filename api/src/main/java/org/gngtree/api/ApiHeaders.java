@@ -1,0 +1,18 @@
+package org.gngtree.api;
+
+/** The HTTP headers that the API defines. */
+public final class ApiHeaders {
+    /** Makes a write take effect once. */
+    public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+    /** Shared by the attempts of one call. A refusal is final for it, or else for the idempotency key. */
+    public static final String REQUEST_ID = "Gngtree-Request-Id";
+
+    /** The id of another request, for which the reply then has {@link #REQUEST_ACTIVE}. */
+    public static final String PROBED_REQUEST_ID = "Gngtree-Probed-Request-Id";
+
+    /** Whether the node is serving the probed request: {@code true} or {@code false}. */
+    public static final String REQUEST_ACTIVE = "Gngtree-Request-Active";
+
+    private ApiHeaders() {}
+}

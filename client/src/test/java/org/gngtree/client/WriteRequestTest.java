@@ -1,0 +1,100 @@
+package org.gngtree.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gngtree.api.ApiHeaders;
+import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.LoadRequest;
+import org.gngtree.client.FakeNode.Reply;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The headers that identify a call, and what the client concludes from them. */
+@Timeout(50)
+class WriteRequestTest {
+    private static final Reply REFUSAL = Reply.createError(ErrorCode.CONFLICT, "refused");
+    private static final LoadRequest LOAD =
+            new LoadRequest(List.of(), null, null, null, null, null, null, null, null, null, null);
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    @Test
+    void everyWriteHasAKeyAndItsOwnRequestId() throws IOException {
+        FakeNode node = cluster.addNode(request -> REFUSAL);
+        GngTreeClient client = cluster.createClient();
+        List<Runnable> writes = List.of(
+                () -> client.uploadChunk(1, 0, null, new byte[4]),
+                () -> client.uploadLabels(1, 0, List.of("a")),
+                () -> client.loadFiles(1, LOAD),
+                () -> client.commitImport(1, 1),
+                () -> client.acknowledgeImport(1),
+                () -> client.abortImport(1),
+                () -> client.removeFile("d", 1),
+                () -> client.cancelBuild(1),
+                () -> client.deleteDataset("d", "nightly"),
+                () -> client.deleteDataset("d", "nightly"));
+
+        writes.forEach(write -> assertThatThrownBy(write::run).hasMessage("refused"));
+
+        assertThat(listHeaders(node, ApiHeaders.IDEMPOTENCY_KEY))
+                .hasSameSizeAs(writes)
+                .doesNotContainNull();
+        assertThat(listHeaders(node, ApiHeaders.REQUEST_ID))
+                .doesNotContainNull()
+                .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"batch-\u00c4", "\u6307", "batch ", " batch", ""})
+    void refusesAKeyThatWouldNotArriveUnchanged(String key) throws IOException {
+        FakeNode node = cluster.addNode(request -> REFUSAL);
+
+        assertThatThrownBy(() -> cluster.createClient().submitBuild("d", new BuildRequest(null, null, null), key))
+                .hasMessageContaining("printable ASCII");
+        assertThat(node.getRequests()).isEmpty();
+    }
+
+    @Test
+    void unknownTokenAfterAnUnansweredAttemptIsAnUnknownOutcome() throws IOException {
+        cluster.addNode(request -> REFUSAL).pauseReplies();
+        cluster.addNode(request -> Reply.createError(ErrorCode.UNAUTHENTICATED, "unknown token"));
+
+        assertThatThrownBy(() -> cluster.createClient().deleteDataset("d", null))
+                .hasMessageContaining("unknown token")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void repeatsALongCallThatTheNodeNoLongerServes() throws IOException {
+        AtomicInteger attemptCount = new AtomicInteger();
+        FakeNode node = cluster.addNode(request -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                Thread.sleep(Long.MAX_VALUE);
+            }
+            return new Reply(200, "");
+        });
+        node.reportActivity(false);
+
+        cluster.createClient(options -> options.withRequestTimeout(Duration.ofSeconds(1)))
+                .loadFiles(1, LOAD);
+
+        List<String> requestIds = listHeaders(node, ApiHeaders.REQUEST_ID);
+        assertThat(requestIds).hasSizeGreaterThan(1).containsOnly(requestIds.get(0));
+    }
+
+    private static List<String> listHeaders(FakeNode node, String name) {
+        return node.getRequests().stream()
+                .map(request -> request.headers().getFirst(name))
+                .toList();
+    }
+}

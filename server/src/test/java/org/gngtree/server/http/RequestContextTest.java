@@ -1,0 +1,80 @@
+package org.gngtree.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.gngtree.api.ApiHeaders;
+import org.gngtree.cluster.runtime.RequestContext;
+import org.gngtree.server.config.NodeAddress;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What an operation, and a probe of its client, can learn about a running request. */
+@Timeout(60)
+class RequestContextTest {
+    private final CompletableFuture<RequestContext> arrival = new CompletableFuture<>();
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+
+    @AutoClose
+    private final ApiFixture fixture = new ApiFixture(null, ApiFixture.DEFAULT_LIMITS);
+
+    RequestContextTest() throws Exception {}
+
+    @Test
+    void operationNoticesThatItsClientHasDisconnected() throws IOException {
+        AtomicBoolean wasConnected = new AtomicBoolean();
+        fixture.onCall = _ -> {
+            RequestContext context = RequestContext.getCurrent();
+            wasConnected.set(context.isClientConnected().getAsBoolean());
+            arrival.complete(context);
+            while (context.isClientConnected().getAsBoolean()) {
+                Thread.yield();
+            }
+            release.complete(null);
+        };
+        try (Socket socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            socket.getOutputStream()
+                    .write("DELETE /v1/datasets/d HTTP/1.1\r\nHost: localhost\r\nGngtree-Request-Id: call\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+            assertThat(arrival.join().requestId()).isEqualTo("call");
+        }
+
+        release.join();
+        assertThat(wasConnected).isTrue();
+    }
+
+    @Test
+    void probeReportsWhetherARequestIsBeingServed() {
+        fixture.onCall = method -> {
+            if (method.equals("verifyVersion")) {
+                arrival.complete(RequestContext.getCurrent());
+                release.join();
+            }
+        };
+        CompletableFuture<HttpResponse<String>> response = fixture.startRequest(
+                "POST /v1/datasets/d/verify", HttpRequest.BodyPublishers.noBody(), ApiHeaders.REQUEST_ID, "call");
+        arrival.join();
+
+        assertThat(probeRequest("call")).isEqualTo("true");
+        assertThat(probeRequest("other")).isEqualTo("false");
+        release.complete(null);
+        response.join();
+        while (probeRequest("call").equals("true")) {
+            Thread.yield();
+        }
+    }
+
+    private String probeRequest(String requestId) {
+        return fixture.sendRequest("GET /v1/node", "", ApiHeaders.PROBED_REQUEST_ID, requestId)
+                .headers()
+                .firstValue(ApiHeaders.REQUEST_ACTIVE)
+                .orElseThrow();
+    }
+}
