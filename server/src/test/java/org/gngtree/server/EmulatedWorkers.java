@@ -75,7 +75,7 @@ final class EmulatedWorkers {
                 configuration.clusterId(), node.host() + ":0", node.host(), Map.of(), tls);
         new NettyTransport(TransportOptions.createDefault(
                         configuration.clusterId(), workerAddress, node.host(), Map.of(), tls))
-                .startListening((method, request) -> method.equals("migration.convert")
+                .startListening((method, request) -> Rpc.removeDestination(method).equals("migration.convert")
                         ? tasks.forkTask(() -> convertShard(request))
                         : new CompletableFuture<>());
     }

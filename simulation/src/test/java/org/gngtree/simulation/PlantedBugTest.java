@@ -1,5 +1,6 @@
 package org.gngtree.simulation;
 
+import org.gngtree.cluster.rpc.Rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationTargetException;
@@ -88,7 +89,7 @@ class PlantedBugTest {
             Transport transport =
                     intercept(Transport.class, runtime.transport(), "sendRequest", (arguments, original) -> {
                         CompletableFuture<?> reply = (CompletableFuture<?>) original.invoke();
-                        return arguments[2].equals("query.search")
+                        return Rpc.removeDestination((String) arguments[2]).equals("query.search")
                                 ? reply.handle((value, _) -> value == null ? noHits : value)
                                 : reply;
                     });

@@ -63,7 +63,7 @@ final class HeartbeatPoller {
 
     private void startPoll(NodeDescriptor target) {
         pendingNodes.add(target.name());
-        node.rpc().startCall(target.address(), POLL, true).whenComplete((heartbeat, error) -> {
+        node.rpc().startCall(target, POLL, true).whenComplete((heartbeat, error) -> {
             if (error == null) {
                 connectedNodes.add(target.name());
                 detector.recordHeartbeat(heartbeat, node.scheduler().getNanoTime());

@@ -40,7 +40,7 @@ public final class Peers {
             throw createRemovalError(node);
         }
         try {
-            R reply = rpc.callAddress(member.descriptor().address(), method, request);
+            R reply = rpc.callNode(member.descriptor(), method, request);
             failureNanoTimes.remove(node);
             return reply;
         } catch (ApiException error) {
@@ -54,7 +54,7 @@ public final class Peers {
         if (member == null) {
             return CompletableFuture.failedFuture(createRemovalError(node));
         }
-        return rpc.startCall(member.descriptor().address(), method, request).handle((reply, error) -> {
+        return rpc.startCall(member.descriptor(), method, request).handle((reply, error) -> {
             if (error != null) {
                 throw recordFailure(node, Tasks.toApiException(error));
             }

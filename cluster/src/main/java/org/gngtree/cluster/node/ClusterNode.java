@@ -135,7 +135,7 @@ public final class ClusterNode {
             startMaintenance("Discarding workspaces", buildServices::discardUnusedWorkspaces);
             return true;
         });
-        node.rpc().startListening(recovery);
+        node.rpc().startListening(node.getName(), recovery);
         if (coordinator != null) {
             coordinator.start();
         }

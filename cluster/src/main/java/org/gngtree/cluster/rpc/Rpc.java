@@ -1,5 +1,6 @@
 package org.gngtree.cluster.rpc;
 
+import org.gngtree.cluster.config.NodeDescriptor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -21,6 +22,9 @@ import org.gngtree.cluster.runtime.Transport;
 public final class Rpc {
     private static final Codec<ErrorReply> ERROR_CODEC = Codec.createCbor(ErrorReply.class);
     private static final byte ERROR_MARKER = 1;
+
+    /** Precedes the name of the destination in the method name that the transport carries. */
+    private static final char DESTINATION_SEPARATOR = '@';
     private static final long MAX_QUEUED_BYTES = 48 << 20;
     private static final int MAX_PRODUCER_COUNT = 8;
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(10);
@@ -101,17 +105,42 @@ public final class Rpc {
                         .thenApply(method.replyCodec().encoder()));
     }
 
-    /** Accepts requests, and serves them once {@code readiness} has completed. */
-    public void startListening(CompletableFuture<?> readiness) {
-        transport.startListening((method, request) ->
-                readiness.thenCompose(_ -> dispatchRequest(method, request)).exceptionally(Rpc::encodeError));
+    /** Accepts the requests for node {@code nodeName}, and serves them once {@code readiness} has completed. */
+    public void startListening(String nodeName, CompletableFuture<?> readiness) {
+        transport.startListening((target, request) -> {
+            String method = removeDestination(target);
+            if (!target.equals(method) && !target.equals(addDestination(method, nodeName))) {
+                return CompletableFuture.completedFuture(encodeError(
+                        new ErrorReply(ErrorCode.UNAVAILABLE, "the address now belongs to " + nodeName, true)));
+            }
+            return readiness.thenCompose(_ -> dispatchRequest(method, request)).exceptionally(Rpc::encodeError);
+        });
+    }
+
+    /** Returns the name of the {@link RpcMethod} in the method name {@code target} of a {@link Transport}. */
+    public static String removeDestination(String target) {
+        int index = target.indexOf(DESTINATION_SEPARATOR);
+        return index < 0 ? target : target.substring(0, index);
+    }
+
+    private static String addDestination(String method, String nodeName) {
+        return method + DESTINATION_SEPARATOR + nodeName;
+    }
+
+    /** Like {@link #callAddress}, but {@code node} is unreachable if another node has taken its address. */
+    public <Q, R> R callNode(NodeDescriptor node, RpcMethod<Q, R> method, Q request) {
+        return callTarget(node.address(), addDestination(method.name(), node.name()), method, request);
     }
 
     /** Calls {@code method} at {@code address}, and throws {@link ApiException} for a local or remote failure. */
     public <Q, R> R callAddress(String address, RpcMethod<Q, R> method, Q request) {
+        return callTarget(address, method.name(), method, request);
+    }
+
+    private <Q, R> R callTarget(String address, String target, RpcMethod<Q, R> method, Q request) {
         byte[] requestBytes = method.requestCodec().encoder().apply(request);
         CompletableFuture<byte[]> future =
-                transport.sendRequest(address, method.purpose().trafficClass, method.name(), requestBytes);
+                transport.sendRequest(address, method.purpose().trafficClass, target, requestBytes);
         if (!tasks.awaitDone(future, method.timeout())) {
             future.completeExceptionally(
                     new IOException("no reply within " + method.timeout().toSeconds() + " s"));
@@ -132,25 +161,26 @@ public final class Rpc {
             // Cancels what the handler has counted.
             trafficMeter.addBulkBytes(method, -reply.length, -requestBytes.length);
         }
-        return decodeReply(method, reply);
+        return decodeReply(address, method, reply);
     }
 
     /**
-     * Like {@link #callAddress}, without blocking, metering or the method's timeout. The call still fails if the peer is
+     * Like {@link #callNode}, without blocking, metering or the method's timeout. The call still fails if the peer is
      * unresponsive. Dependent actions of the future must not block.
      */
-    public <Q, R> CompletableFuture<R> startCall(String address, RpcMethod<Q, R> method, Q request) {
+    public <Q, R> CompletableFuture<R> startCall(NodeDescriptor node, RpcMethod<Q, R> method, Q request) {
+        String address = node.address();
         return transport
                 .sendRequest(
                         address,
                         method.purpose().trafficClass,
-                        method.name(),
+                        addDestination(method.name(), node.name()),
                         method.requestCodec().encoder().apply(request))
                 .handle((reply, error) -> {
                     if (error != null) {
                         throw createUnreachableError(address, error);
                     }
-                    return decodeReply(method, reply);
+                    return decodeReply(address, method, reply);
                 });
     }
 
@@ -164,10 +194,12 @@ public final class Rpc {
         return reply[reply.length - 1] == ERROR_MARKER;
     }
 
-    private static <R> R decodeReply(RpcMethod<?, R> method, byte[] reply) {
+    private static <R> R decodeReply(String address, RpcMethod<?, R> method, byte[] reply) {
         if (isErrorReply(reply)) {
             ErrorReply error = ERROR_CODEC.decoder().apply(reply);
-            throw new ApiException(error.code(), error.message());
+            throw error.isMisdirected()
+                    ? createUnreachableError(address, new IOException(error.message()))
+                    : new ApiException(error.code(), error.message());
         }
         return method.replyCodec().decoder().apply(reply);
     }
@@ -187,10 +219,15 @@ public final class Rpc {
 
     private static byte[] encodeError(Throwable cause) {
         ApiException error = Tasks.toApiException(cause);
-        byte[] reply = ERROR_CODEC.encoder().apply(new ErrorReply(error.getCode(), String.valueOf(error.getMessage())));
+        return encodeError(new ErrorReply(error.getCode(), String.valueOf(error.getMessage()), false));
+    }
+
+    private static byte[] encodeError(ErrorReply error) {
+        byte[] reply = ERROR_CODEC.encoder().apply(error);
         reply[reply.length - 1] = ERROR_MARKER;
         return reply;
     }
 
-    private record ErrorReply(ErrorCode code, String message) {}
+    /** With {@code isMisdirected}, the request named another node than the one that has received it. */
+    private record ErrorReply(ErrorCode code, String message, boolean isMisdirected) {}
 }

@@ -27,7 +27,7 @@ class RpcTest {
 
     @BeforeEach
     void startListening() {
-        rpc.startListening(CompletableFuture.completedFuture(true));
+        rpc.startListening("node", CompletableFuture.completedFuture(true));
     }
 
     @Test

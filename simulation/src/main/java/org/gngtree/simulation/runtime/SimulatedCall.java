@@ -1,5 +1,6 @@
 package org.gngtree.simulation.runtime;
 
+import org.gngtree.cluster.rpc.Rpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -25,18 +26,20 @@ final class SimulatedCall {
     private final SimulatedProcess client;
     private final Machine server;
     private final SimulatedProcess serverProcess;
+    private final String target;
     private final String method;
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private long lastContactNanos;
     private boolean finished;
 
-    SimulatedCall(EventLoop loop, SimulatedNetwork network, SimulatedProcess client, Machine server, String method) {
+    SimulatedCall(EventLoop loop, SimulatedNetwork network, SimulatedProcess client, Machine server, String target) {
         this.loop = loop;
         this.network = network;
         this.client = client;
         this.server = server;
         this.serverProcess = server.getProcess();
-        this.method = method;
+        this.target = target;
+        this.method = Rpc.removeDestination(target);
         this.lastContactNanos = loop.getNowNanos();
     }
 
@@ -82,7 +85,7 @@ final class SimulatedCall {
             return;
         }
         serverProcess.scheduleEvent(
-                0, () -> listener.handler().handleRequest(method, request).whenComplete(this::sendReply));
+                0, () -> listener.handler().handleRequest(target, request).whenComplete(this::sendReply));
     }
 
     private void sendReply(byte[] reply, @Nullable Throwable exception) {

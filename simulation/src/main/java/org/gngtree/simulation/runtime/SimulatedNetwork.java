@@ -1,5 +1,6 @@
 package org.gngtree.simulation.runtime;
 
+import org.gngtree.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,11 +42,11 @@ public final class SimulatedNetwork {
         return new Transport() {
             @Override
             public CompletableFuture<byte[]> sendRequest(
-                    String address, TrafficClass trafficClass, String method, byte[] request) {
+                    String address, TrafficClass trafficClass, String target, byte[] request) {
                 Machine server = Objects.requireNonNull(machines.get(address), () -> "unknown address " + address);
-                SimulatedCall call = new SimulatedCall(loop, SimulatedNetwork.this, process, server, method);
+                SimulatedCall call = new SimulatedCall(loop, SimulatedNetwork.this, process, server, target);
                 for (CallDelay delay : callDelays) {
-                    if (delay.method.equals(method)
+                    if (delay.method.equals(Rpc.removeDestination(target))
                             && delay.isSender.test(process.getMachine().getName())) {
                         return process.startTimer(delay.duration).thenCompose(_ -> call.startCall(request));
                     }
