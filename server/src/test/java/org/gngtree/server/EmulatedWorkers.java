@@ -75,9 +75,10 @@ final class EmulatedWorkers {
                 configuration.clusterId(), node.host() + ":0", node.host(), Map.of(), tls);
         new NettyTransport(TransportOptions.createDefault(
                         configuration.clusterId(), workerAddress, node.host(), Map.of(), tls))
-                .startListening((method, request) -> Rpc.removeDestination(method).equals("migration.convert")
-                        ? tasks.forkTask(() -> convertShard(request))
-                        : new CompletableFuture<>());
+                .startListening(
+                        (method, request) -> Rpc.removeDestination(method).equals("migration.convert")
+                                ? tasks.forkTask(() -> convertShard(request))
+                                : new CompletableFuture<>());
     }
 
     CatalogClient createClient(String nodeName) {

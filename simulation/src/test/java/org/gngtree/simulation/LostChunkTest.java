@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Destroys every replica of an input chunk, and then runs each operation that deletes other copies of its rows. The rows
@@ -196,6 +198,89 @@ class LostChunkTest {
                     "builds-finish",
                     () -> assertThat(scripted.builds.awaitBuild(buildId).state())
                             .isEqualTo(returns ? BuildState.COMMITTED : BuildState.FAILED));
+        });
+    }
+
+    /** Two replicas have unknown damage when the row files become obsolete, and the third is destroyed afterwards. */
+    @Test
+    void rowFilesAreDeletedOnlyOnceAllReplicasAreIntact() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
+            List<Blob> chunks = cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(blob -> BlobKind.CHUNK.matchesName(blob.name()))
+                    .toList();
+            chunks.forEach(
+                    chunk -> corruptReplicas(chunk.withReplicas(chunk.replicas().subList(1, 3))));
+            new DatasetClient(cluster, scripted.dataset).setRetention(1);
+            scripted.convergence.runWithDeadline("row-files-are-deleted", () -> {
+                while (!scenario.listRowFiles().isEmpty()) {
+                    scripted.client.sleep(Duration.ofMillis(100));
+                }
+            });
+            chunks.forEach(chunk -> scripted.listHolders(chunk)
+                    .getFirst()
+                    .getMachine()
+                    .getDisk()
+                    .destroyFile(chunk.name()));
+
+            assertThat(chunks)
+                    .allMatch(chunk ->
+                            chunk.replicas().stream().anyMatch(holder -> cluster.hasIntactFile(holder, chunk.name())));
+            assertInputIsRestored();
+        });
+    }
+
+    /** The header of each index file is damaged, and a restart has cleared the copies in memory. */
+    @Test
+    void damagedIndexFileSuppliesTheIdsOfItsRowFile() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            Blob index = scenario.getIndexBlob(findShardOfFirstChunk());
+            scripted.listHolders(index)
+                    .forEach(holder -> getFile(holder, index.name()).invertByte(0));
+            scenario.destroyFile(scripted.findFirstChunk().name());
+            cluster.listNodes(SimulatedNode::isWorker).forEach(this::restartNode);
+            assertInputIsRestored();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K3: a row file has no ids once every copy of its index file is destroyed")
+    void chunkIsRestoredFromARowFileWithoutAnIndexFile() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            scenario.destroyFile(scenario.getIndexBlob(findShardOfFirstChunk()).name());
+            scenario.destroyFile(scripted.findFirstChunk().name());
+            cluster.listNodes(SimulatedNode::isWorker).forEach(this::restartNode);
+            scripted.convergence.awaitStorage();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K4: the rows that only three destroyed disks held are lost")
+    void chunkSurvivesTheDestructionOfAllItsDisks() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            for (SimulatedNode holder : scripted.listHolders(scripted.findFirstChunk())) {
+                holder.getMachine().getDisk().replaceFiles(Collections.emptySortedMap());
+                restartNode(holder);
+            }
+            scripted.convergence.awaitStorage();
+        });
+    }
+
+    /** Each replica lacks another part: its header, a byte in the middle, or its last quarter. */
+    @Test
+    void damagedReplicasOfALabelFileAreCombined() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(RowFileScenario.ROW_COUNT, /* labelled= */ true);
+            Blob labels = cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(blob -> BlobKind.LABELS.matchesName(blob.name()))
+                    .findFirst()
+                    .orElseThrow();
+            List<SimulatedNode> holders = scripted.listHolders(labels);
+            IntStream.range(0, 200).forEach(getFile(holders.get(0), labels.name())::invertByte);
+            getFile(holders.get(1), labels.name()).invertByte((int) labels.size() / 2);
+            getFile(holders.get(2), labels.name()).truncateContents((int) labels.size() * 3 / 4);
+            holders.forEach(this::restartNode);
+            scripted.convergence.awaitStorage();
         });
     }
 

@@ -1,6 +1,5 @@
 package org.gngtree.simulation;
 
-import org.gngtree.cluster.rpc.Rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationTargetException;
@@ -19,6 +18,7 @@ import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.query.SearchCodecs;
 import org.gngtree.cluster.query.SearchReply;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;

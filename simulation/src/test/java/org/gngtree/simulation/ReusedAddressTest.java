@@ -1,13 +1,14 @@
 package org.gngtree.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
-import org.gngtree.api.ImportRequest;
-import org.gngtree.simulation.cluster.SimulatedNode;
-import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.simulation.cluster.NodeFactory;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
 
 /** A worker with a new name starts at the address of a dead one, which the leader still counts as alive. */
 class ReusedAddressTest {
@@ -22,7 +23,9 @@ class ReusedAddressTest {
     @Test
     void noChunkIsAcknowledgedOnTheDeadWorker() {
         scripted.runUnchecked(() -> {
-            long importId = scripted.client.callWithRetries("begin", api -> api.beginImport("rows", new ImportRequest(1, 0), "key")).id();
+            long importId = scripted.client
+                    .callWithRetries("begin", api -> api.beginImport("rows", new ImportRequest(1, 0), "key"))
+                    .id();
             SimulatedNode machine = scripted.cluster.getNode(DEAD_WORKER);
             isReplaced = true;
             machine.getMachine().killProcess();
@@ -30,8 +33,9 @@ class ReusedAddressTest {
             while (!scripted.cluster.getCommittedCatalog().members().containsKey(NEW_WORKER)) {
                 scripted.client.sleep(Duration.ofMillis(10));
             }
-            IntStream.range(0, CHUNK_COUNT).forEach(index -> scripted.client.runWithRetries(
-                    "upload", api -> api.uploadChunk(importId, index, null, new byte[Float.BYTES])));
+            IntStream.range(0, CHUNK_COUNT)
+                    .forEach(index -> scripted.client.runWithRetries(
+                            "upload", api -> api.uploadChunk(importId, index, null, new byte[Float.BYTES])));
 
             assertThat(scripted.cluster.getCommittedCatalog().blobs().values())
                     .hasSize(CHUNK_COUNT)

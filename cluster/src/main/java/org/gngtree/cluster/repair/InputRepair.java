@@ -33,9 +33,9 @@ import org.gngtree.cluster.storage.ReplicaHealth;
 
 /**
  * Restores lost chunks and answers each {@link InputCheck}, on the leader. Concurrent checks share one pass, so the retirement
- * of a version reads its input once, whatever the number of workers.
+ * of a version reads each replica of its input once, whatever the number of workers.
  *
- * <p>A file is released if each input file that it duplicates either has a replica that passes its checksum, or is a lost
+ * <p>A file is released if each input file that it duplicates either passes the {@link ReplicaChecker}, or is a lost
  * chunk whose fully replicated partial file includes the rows of this file.
  */
 public final class InputRepair {

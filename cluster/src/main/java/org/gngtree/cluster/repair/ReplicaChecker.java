@@ -3,13 +3,13 @@ package org.gngtree.cluster.repair;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.storage.BlobTransfer;
@@ -20,32 +20,35 @@ record ReplicaChecker(NodeContext node, BlobTransfer transfer) {
     /** A worker that takes longer for one file is not asked for its other files. */
     private static final Duration FILE_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Returns those of {@code blobNames} that have an intact replica. A further replica is read only if one fails. */
+    /**
+     * Returns those of {@code blobNames} that have an intact replica, and no damaged one that repair is able to replace. A single
+     * intact replica could be lost to one further fault, directly after the check.
+     */
     Set<String> findIntactBlobs(ReplicaHealth health, Collection<String> blobNames) {
-        Set<String> intactNames = new HashSet<>();
-        for (int round = 0; ; round++) {
-            Map<String, List<Blob>> blobsByWorker = new TreeMap<>();
-            for (String name : blobNames) {
-                Blob blob = health.getCatalog().requireBlob(name);
-                List<String> replicas = health.listConfirmedReplicas(blob);
-                if (round < replicas.size() && !intactNames.contains(name)) {
-                    // The rotation spreads the reads, also if one worker is the first replica of most files.
-                    Collections.rotate(replicas, name.hashCode());
-                    blobsByWorker
-                            .computeIfAbsent(replicas.get(round), _ -> new ArrayList<>())
-                            .add(blob);
-                }
-            }
-            if (blobsByWorker.isEmpty()) {
-                return intactNames;
-            }
-            node.tasks()
-                    .mapParallel(
-                            List.copyOf(blobsByWorker.entrySet()),
-                            blobsByWorker.size(),
-                            entry -> checkReplicas(entry.getKey(), entry.getValue()))
-                    .forEach(intactNames::addAll);
+        List<Blob> blobs =
+                blobNames.stream().map(health.getCatalog()::requireBlob).toList();
+        Map<String, List<Blob>> blobsByWorker = new TreeMap<>();
+        for (Blob blob : blobs) {
+            health.listConfirmedReplicas(blob)
+                    .forEach(worker -> blobsByWorker
+                            .computeIfAbsent(worker, _ -> new ArrayList<>())
+                            .add(blob));
         }
+        Map<String, Set<String>> intactHolders = new ConcurrentHashMap<>();
+        node.tasks().mapParallel(List.copyOf(blobsByWorker.entrySet()), blobsByWorker.size(), entry -> {
+            checkReplicas(entry.getKey(), entry.getValue())
+                    .forEach(name -> intactHolders
+                            .computeIfAbsent(name, _ -> ConcurrentHashMap.newKeySet())
+                            .add(entry.getKey()));
+            return true;
+        });
+        return blobs.stream()
+                .filter(blob -> {
+                    Set<String> holders = intactHolders.get(blob.name());
+                    return holders != null && holders.containsAll(health.listExpectedHolders(blob));
+                })
+                .map(Blob::name)
+                .collect(Collectors.toSet());
     }
 
     private List<String> checkReplicas(String worker, List<Blob> blobs) {

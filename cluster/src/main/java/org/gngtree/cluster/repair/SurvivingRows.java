@@ -29,6 +29,7 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.migration.ShardFileReader;
 import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.shard.ChunkFile;
+import org.gngtree.core.shard.DamagedIndex;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
@@ -106,6 +107,13 @@ public final class SurvivingRows {
         Blob blob = node.getCatalog().blobs().get(indexName);
         if (blob != null && !store.hasBlob(blob)) {
             Tasks.tryAction("Fetching " + indexName, () -> transfer.fetchBlob(blob));
+        }
+        if (!store.isIntact(indexName)) {
+            return store.streamBlob(indexName, Scheduler.WorkClass.BACKGROUND, source -> {
+                DamagedIndex index = new DamagedIndex(source, indexName);
+                page.selectRows(Math.toIntExact(index.getSummary().getRowCount()), index::getId);
+                return index.getSummary();
+            });
         }
         return shards.useShard(
                 indexName,

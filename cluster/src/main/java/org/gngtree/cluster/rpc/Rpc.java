@@ -1,6 +1,5 @@
 package org.gngtree.cluster.rpc;
 
-import org.gngtree.cluster.config.NodeDescriptor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.runtime.Transport;
@@ -25,6 +25,7 @@ public final class Rpc {
 
     /** Precedes the name of the destination in the method name that the transport carries. */
     private static final char DESTINATION_SEPARATOR = '@';
+
     private static final long MAX_QUEUED_BYTES = 48 << 20;
     private static final int MAX_PRODUCER_COUNT = 8;
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(10);

@@ -61,6 +61,13 @@ public final class ReplicaHealth {
         return confirmed;
     }
 
+    /** Returns the replicas on live workers that have {@code blob} or are able to fetch it, without those that are draining. */
+    public List<String> listExpectedHolders(Blob blob) {
+        return blob.replicas().stream()
+                .filter(worker -> isAlive(worker) && isViable(worker, blob))
+                .toList();
+    }
+
     /** Returns whether a replica of {@code blob} is on a live worker that does not report it missing. */
     public boolean isReadable(Blob blob) {
         for (String worker : blob.replicas()) {

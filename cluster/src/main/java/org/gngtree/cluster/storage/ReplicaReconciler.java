@@ -34,6 +34,7 @@ public final class ReplicaReconciler {
     private final ManifestCache manifests;
     private final DiskProbe diskProbe;
     private final GarbageCollector collector;
+    private final ReplicaMerger merger;
     private long reconciledChangeCount = -1;
     private volatile Heartbeat report;
     private volatile Assignment assignment = new Assignment(Map.of(), List.of());
@@ -46,6 +47,7 @@ public final class ReplicaReconciler {
         this.manifests = manifests;
         this.diskProbe = diskProbe;
         this.collector = new GarbageCollector(node, store);
+        this.merger = new ReplicaMerger(node, store);
         this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), 0);
     }
 
@@ -135,7 +137,9 @@ public final class ReplicaReconciler {
                 return false;
             }
             Blob sources = isBroadcast(name) ? manifests.withAllSources(blob) : blob;
-            return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(sources));
+            return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(sources))
+                    || (BlobKind.LABELS.matchesName(name)
+                            && Tasks.tryAction("Merging " + name, () -> merger.mergeReplicas(blob)));
         });
     }
 

@@ -1,9 +1,9 @@
 package org.gngtree.simulation.runtime;
 
-import org.gngtree.cluster.rpc.Rpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 

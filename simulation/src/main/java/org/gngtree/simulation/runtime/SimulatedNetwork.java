@@ -1,6 +1,5 @@
 package org.gngtree.simulation.runtime;
 
-import org.gngtree.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
