@@ -105,7 +105,8 @@ public final class NodeServer {
                 security == null ? null : MutualTls.create(security.credentials())));
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(
-                new NodeDescriptor(node.name(), node.role(), node.zone(), node.getTransportAddress(), endpoint),
+                new NodeDescriptor(
+                        node.name(), node.role(), node.zone(), node.getTransportAddress(), endpoint, node.generation()),
                 createSettings(),
                 new NodeRuntime(
                         scheduler,
@@ -151,8 +152,11 @@ public final class NodeServer {
 
     private RatisOptions createRatisOptions(DataDirectory directory) {
         List<RatisOptions.Member> members = configuration.getNodes(NodeRole.COORDINATOR).stream()
-                .map(member ->
-                        new RatisOptions.Member(member.name(), member.getRaftAddress(), member.getTransportAddress()))
+                .map(member -> new RatisOptions.Member(
+                        member.name(),
+                        member.resolveGeneration(),
+                        member.getRaftAddress(),
+                        member.getTransportAddress()))
                 .toList();
         RatisOptions.Tls tls = configuration.security() == null
                 ? null

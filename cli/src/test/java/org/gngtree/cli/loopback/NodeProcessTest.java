@@ -40,6 +40,7 @@ class NodeProcessTest {
     }
 
     private NodeProcess createNode(String name) {
-        return new NodeProcess(directory, new NodeConfiguration(name, NodeRole.WORKER, "zone", "127.0.0.1", 7400));
+        return new NodeProcess(
+                directory, new NodeConfiguration(name, NodeRole.WORKER, "zone", "127.0.0.1", 7400, null));
     }
 }

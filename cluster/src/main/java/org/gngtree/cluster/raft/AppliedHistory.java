@@ -54,7 +54,7 @@ final class AppliedHistory implements Closeable {
     }
 
     static String describeConflict(String firstName, String secondName) {
-        return "%s and %s have conflicting histories, because too many coordinator disks were erased or restored from copies. Stop all coordinators and run 'gngtree coordinator --force-recovery' on the one whose history you want to keep"
+        return "%s and %s have conflicting histories, because too many coordinator disks were erased or restored from copies, or because a recovery was forced on each. Stop all coordinators and run 'gngtree coordinator --force-recovery' on the one whose history you want to keep"
                 .formatted(firstName, secondName);
     }
 

@@ -14,9 +14,13 @@ final class Epochs {
         return term / ReplicatedLog.TERMS_PER_EPOCH;
     }
 
-    /** Returns the first term of a later epoch than that of {@code term}. No two members get the same epoch. */
-    static long getRecoveryTerm(long term, int memberIndex, int memberCount) {
-        long epoch = getEpoch(term);
-        return (epoch + 1 + Math.floorMod(memberIndex - epoch, memberCount)) * ReplicatedLog.TERMS_PER_EPOCH;
+    /** Returns the term of the entry that a forced recovery appends. No leader has this term. */
+    static long getFirstTerm(long epoch) {
+        return epoch * ReplicatedLog.TERMS_PER_EPOCH;
+    }
+
+    /** Returns a higher epoch than {@code epoch}. No two members get the same one. */
+    static long getRecoveryEpoch(long epoch, int memberIndex, int memberCount) {
+        return epoch + 1 + Math.floorMod(memberIndex - epoch, memberCount);
     }
 }

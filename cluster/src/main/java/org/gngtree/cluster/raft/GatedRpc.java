@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.ratis.grpc.GrpcFactory;
@@ -15,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -24,6 +26,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.gngtree.api.Release;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ final class GatedRpc implements RaftServerRpc {
     private final GrpcFactory grpcFactory;
     private final MessageGate gate;
     private final Function<String, @Nullable Member> memberLookup;
+    private final MemberGenerations generations;
     private final RaftServer gatedServer;
     private final GrpcServicesImpl listener;
     private final Map<RaftPeerId, RaftPeer> peers = new HashMap<>();
@@ -45,11 +49,13 @@ final class GatedRpc implements RaftServerRpc {
             RaftServer server,
             GrpcFactory grpcFactory,
             MessageGate gate,
-            Function<String, @Nullable Member> memberLookup) {
+            Function<String, @Nullable Member> memberLookup,
+            MemberGenerations generations) {
+        this.generations = generations;
         this.grpcFactory = grpcFactory;
         this.gate = gate;
         this.memberLookup = memberLookup;
-        gatedServer = createGatedServer(server, gate);
+        gatedServer = createGatedServer(server);
         listener = (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer);
         sender = listener;
     }
@@ -64,6 +70,11 @@ final class GatedRpc implements RaftServerRpc {
 
     GrpcServicesImpl getSender() {
         return sender;
+    }
+
+    /** Called after the request is composed, so that an outdated stamp covers only what a poll has reported. */
+    RaftRpcRequestProto stampHeader(RaftRpcRequestProto header) {
+        return new SenderStamp(Release.NUMBER, generations.getGenerations()).addToHeader(header);
     }
 
     /** Connects to a member that has restarted or become reachable, possibly at a new address. */
@@ -111,7 +122,9 @@ final class GatedRpc implements RaftServerRpc {
             unansweredVoteCounts.remove(peerId);
             resetConnection(peerId);
         }
-        RequestVoteReplyProto reply = sender.requestVote(request);
+        RequestVoteReplyProto reply = sender.requestVote(request.toBuilder()
+                .setServerRequest(stampHeader(request.getServerRequest()))
+                .build());
         unansweredVoteCounts.remove(peerId);
         return reply;
     }
@@ -158,15 +171,37 @@ final class GatedRpc implements RaftServerRpc {
         sender.getProxies().close();
     }
 
+    private RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {
+        SenderStamp.checkHeader(request.getServerRequest(), generations);
+        return confirmSender(request.getServerRequest(), gate.handleVoteRequest(request));
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> handleAppendRequest(AppendEntriesRequestProto request)
+            throws IOException {
+        SenderStamp.checkHeader(request.getServerRequest(), generations);
+        return confirmSender(request.getServerRequest(), gate.handleAppendRequest(request));
+    }
+
+    private InstallSnapshotReplyProto handleSnapshotRequest(InstallSnapshotRequestProto request) throws IOException {
+        SenderStamp.checkHeader(request.getServerRequest(), generations);
+        return confirmSender(request.getServerRequest(), gate.handleSnapshotRequest(request));
+    }
+
+    /** The poll of a replacement that arrived in the meantime may have read the state without the request's effect. */
+    private <T> T confirmSender(RaftRpcRequestProto header, T reply) throws IOException {
+        SenderStamp.checkHeader(header, generations);
+        return reply;
+    }
+
     /** Exposes only the three messages between members; Ratis' client and administration services are refused. */
-    private static RaftServer createGatedServer(RaftServer server, MessageGate gate) {
+    private RaftServer createGatedServer(RaftServer server) {
         return (RaftServer) Proxy.newProxyInstance(
                 RaftServer.class.getClassLoader(),
                 new Class<?>[] {RaftServer.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "requestVote" -> gate.handleVoteRequest((RequestVoteRequestProto) arguments[0]);
-                    case "appendEntriesAsync" -> gate.handleAppendRequest((AppendEntriesRequestProto) arguments[0]);
-                    case "installSnapshot" -> gate.handleSnapshotRequest((InstallSnapshotRequestProto) arguments[0]);
+                    case "requestVote" -> handleVoteRequest((RequestVoteRequestProto) arguments[0]);
+                    case "appendEntriesAsync" -> handleAppendRequest((AppendEntriesRequestProto) arguments[0]);
+                    case "installSnapshot" -> handleSnapshotRequest((InstallSnapshotRequestProto) arguments[0]);
                     case "getId" -> server.getId();
                     case "getProperties" -> server.getProperties();
                     default ->

@@ -29,7 +29,11 @@ public final class GatedRpcType implements RpcType {
     }
 
     /** Creates the RPC layer and the log appenders of one server. */
-    record Factory(GrpcFactory grpcFactory, MessageGate gate, Function<String, @Nullable Member> memberLookup)
+    record Factory(
+            GrpcFactory grpcFactory,
+            MessageGate gate,
+            Function<String, @Nullable Member> memberLookup,
+            MemberGenerations generations)
             implements ServerFactory {
         @Override
         public RpcType getRpcType() {
@@ -38,7 +42,7 @@ public final class GatedRpcType implements RpcType {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new GatedRpc(server, grpcFactory, gate, memberLookup);
+            return new GatedRpc(server, grpcFactory, gate, memberLookup, generations);
         }
 
         @Override

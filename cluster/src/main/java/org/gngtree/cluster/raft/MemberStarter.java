@@ -1,8 +1,10 @@
 package org.gngtree.cluster.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,9 +22,11 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberStarter.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration INCOMING_POLL_DELAY = RatisLog.POLL_INTERVAL.multipliedBy(2);
 
     private final RatisOptions options;
     private final MemberStorage storage;
+    private final MemberGenerations generations;
     private final PeerPoller poller;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable RatisMember member;
@@ -32,7 +36,8 @@ final class MemberStarter implements PeerPoller.LocalMember {
         this.options = options;
         this.failureHandler = failureHandler;
         storage = MemberStorage.openStorage(options, false);
-        poller = new PeerPoller(options, peers, this);
+        generations = new MemberGenerations(options);
+        poller = new PeerPoller(options, peers, this, generations, storage.measureTermWrite());
     }
 
     PeerPoller getPoller() {
@@ -42,6 +47,12 @@ final class MemberStarter implements PeerPoller.LocalMember {
     /** Polls until the result is sufficient; returns null if {@code stopSignal} comes first. */
     @Nullable
     PollResult awaitSufficientPoll(CountDownLatch stopSignal) throws IOException, InterruptedException {
+        // If the options are as old as the log, only a poll from another member shows that the group has grown.
+        if (options.members().size() == 1
+                && storage.getState().hasSoleVoter()
+                && stopSignal.await(INCOMING_POLL_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+            return null;
+        }
         long reportNanos = System.nanoTime();
         do {
             PollResult poll = fenceMissingVoters(poller.pollMembers(0));
@@ -99,7 +110,14 @@ final class MemberStarter implements PeerPoller.LocalMember {
         }
         storage.raiseTerm(poll.getMaxTerm());
         storage.clearWitnesses();
-        RatisMember started = new RatisMember(options, poll, stateMachine, poller::findMember, failureHandler);
+        RatisMember started = new RatisMember(
+                options,
+                poll,
+                stateMachine,
+                poller::findMember,
+                generations,
+                RatisSettings.selectElectionTimeout(poller.findSlowestTermWrite()),
+                failureHandler);
         member = started;
         // Polls report the stored state until here, so no message may change the state earlier.
         started.getGate().setOpen(true);
@@ -114,7 +132,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     @Override
     public MemberState getState() {
         RatisMember started = member;
-        return started == null ? storage.getState() : started.getState();
+        return started == null ? storage.getState() : storage.addSupersededEpochs(started.getState());
     }
 
     @Override
@@ -128,12 +146,27 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     @Override
     public void observePeer(PeerMessage message, boolean reconnected) {
+        try {
+            storage.recordEpoch(message.state());
+        } catch (IOException exception) {
+            reportFailure(exception);
+            throw new UncheckedIOException(exception);
+        }
         RatisMember started = member;
         if (findContradiction(message).isPresent()) {
             recordWitness(message);
-        } else if (started != null) {
-            started.observePeer(message, reconnected);
+        } else if (started != null && !message.state().yieldsTo(getState())) {
+            started.observePeer(message, reconnected, poller::isUnresponsive);
         }
+    }
+
+    @Override
+    public void reportFailure(IOException cause) {
+        failureHandler.accept(cause);
+    }
+
+    Set<Long> getSupersededEpochs() {
+        return getState().supersededEpochs();
     }
 
     /** Stores the sender's name, and then stops a started member. */
@@ -155,12 +188,13 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private Optional<String> findContradiction(PeerMessage message) {
         MemberState state = getState();
         String sender = message.sender().name();
-        if (Epochs.getEpoch(message.state().position().term()) > Epochs.getEpoch(state.term())) {
-            return Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"
-                    .formatted(options.name(), sender));
-        }
-        return state.conflictsWith(message.state())
-                ? Optional.of(AppliedHistory.describeConflict(options.name(), sender))
-                : Optional.empty();
+        return switch (state.judgePeer(options.name(), isStarted(), message.state())) {
+            case COMPATIBLE -> Optional.empty();
+            case SUPERSEDED ->
+                Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"
+                        .formatted(options.name(), sender));
+            case CONFLICTING ->
+                Optional.of(PollResult.describeConflict(options.name(), state, sender, message.state()));
+        };
     }
 }

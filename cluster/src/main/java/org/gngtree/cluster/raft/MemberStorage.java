@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,14 +27,20 @@ final class MemberStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberStorage.class);
     private static final Pattern TERM_PROPERTY = Pattern.compile("^term=(\\d{1,18})$", Pattern.MULTILINE);
 
+    private static final int TERM_WRITE_SAMPLE_COUNT = 3;
+
     private final RatisOptions options;
     private final StorageLayout layout;
+    private final RecordFile<KnownEpochs> epochFile;
     private volatile MemberState state;
+    private volatile KnownEpochs knownEpochs;
 
-    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) {
+    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) throws IOException {
         this.options = options;
         this.layout = layout;
         this.state = state;
+        epochFile = new RecordFile<>(layout.getEpochFile(), KnownEpochs.class);
+        knownEpochs = epochFile.readValue().orElse(KnownEpochs.NONE);
     }
 
     /**
@@ -43,11 +50,19 @@ final class MemberStorage {
      */
     static MemberStorage openStorage(RatisOptions options, boolean allowLoss) throws IOException {
         StorageLayout layout = StorageLayout.fromOptions(options);
-        Files.createDirectories(layout.getLogDirectory());
-        Files.createDirectories(layout.getSnapshotDirectory());
+        DurableFiles.createDirectories(layout.getLogDirectory());
+        DurableFiles.createDirectories(layout.getSnapshotDirectory());
         StorageScan scan = StorageScan.scanFiles(layout);
         List<String> voters = listNames(scan.getConfiguration().getPeersList());
-        if (scan.damaged()) {
+        List<AppliedRange> appliedRanges = AppliedHistory.readRanges(
+                layout.getAppliedHistoryFile(),
+                Epochs.getEpoch(scan.getPosition().term()));
+        // A member applies only entries that it has fsynced. An earlier repair must keep its backup.
+        boolean lacksAppliedEntry = !Files.exists(layout.getDamageMarkerFile())
+                && appliedRanges.stream()
+                        .anyMatch(
+                                range -> range.lastIndex() > scan.getPosition().index());
+        if (scan.damaged() || lacksAppliedEntry) {
             if (!allowLoss && voters.size() <= 1 && options.members().size() == 1) {
                 throw new CorruptDataException(
                         "the Raft log in %s is damaged after position (%s) and the group has no other member; restore the directory, or force a recovery to drop the damaged entries"
@@ -71,14 +86,36 @@ final class MemberStorage {
                         voters,
                         listNames(scan.getConfiguration().getOldPeersList()),
                         integrity,
-                        AppliedHistory.readRanges(layout.getAppliedHistoryFile(), Epochs.getEpoch(term)),
-                        readWitnesses(layout)));
+                        appliedRanges,
+                        readWitnesses(layout),
+                        Set.of(),
+                        false));
         storage.retainFiles(scan);
         return storage;
     }
 
     MemberState getState() {
-        return state;
+        return addSupersededEpochs(state);
+    }
+
+    MemberState addSupersededEpochs(MemberState localState) {
+        return localState.withSupersededEpochs(knownEpochs.getSupersededEpochs(Epochs.getEpoch(localState.term())));
+    }
+
+    /** Durably adds the epoch of {@code peerState} to the known ones. It may be called while Ratis is running. */
+    synchronized void recordEpoch(MemberState peerState) throws IOException {
+        storeEpochs(knownEpochs.withEpoch(Epochs.getEpoch(peerState.term()), peerState.supersededEpochs()));
+    }
+
+    /** Returns the shortest of a few durable writes of the term, which each vote requires. */
+    Duration measureTermWrite() throws IOException {
+        long minNanos = Long.MAX_VALUE;
+        for (int sampleIndex = 0; sampleIndex < TERM_WRITE_SAMPLE_COUNT; sampleIndex++) {
+            long startNanos = System.nanoTime();
+            writeTerm(state.term());
+            minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+        }
+        return Duration.ofNanos(minNanos);
     }
 
     void raiseTerm(long term) throws IOException {
@@ -96,7 +133,7 @@ final class MemberStorage {
         DurableFiles.writeFile(layout.getBootstrapMarkerFile(), new byte[0]);
     }
 
-    /** Unlike the other methods, this one may be called while Ratis is running. */
+    /** It may be called while Ratis is running. */
     void addWitness(String name) throws IOException {
         if (!state.witnesses().contains(name)) {
             List<String> names =
@@ -117,6 +154,8 @@ final class MemberStorage {
     /** Moves the log to the backup directory. */
     void discardLog() throws IOException {
         copyToBackup(layout);
+        Files.deleteIfExists(layout.getAppliedHistoryFile());
+        DurableFiles.syncPath(options.directory());
         retainFiles(new StorageScan(null, List.of(), false));
         state = new MemberState(
                 state.term(),
@@ -124,14 +163,17 @@ final class MemberStorage {
                 List.of(),
                 List.of(),
                 state.integrity(),
-                state.appliedRanges(),
-                state.witnesses());
+                List.of(),
+                state.witnesses(),
+                Set.of(),
+                false);
     }
 
     /** Starts a new epoch whose first entry makes this member the only voter. The storage must be opened again. */
     void appendRecoveryEntry() throws IOException {
         List<String> names = options.getMemberNames();
-        long term = Epochs.getRecoveryTerm(state.term(), names.indexOf(options.name()), names.size());
+        storeEpochs(knownEpochs.withRecovery(state.term(), names.indexOf(options.name()), names.size()));
+        long term = Epochs.getFirstTerm(knownEpochs.findHighestEpoch());
         RaftPeer voter = RatisSettings.createPeer(options.getLocalMember());
         SegmentFile.writeFile(
                 layout.getLogDirectory(),
@@ -144,6 +186,13 @@ final class MemberStorage {
         Files.deleteIfExists(layout.getDamageMarkerFile());
         clearWitnesses();
         RecoveryPermit.writePermit(layout);
+    }
+
+    private void storeEpochs(KnownEpochs epochs) throws IOException {
+        if (!epochs.equals(knownEpochs)) {
+            epochFile.writeValue(epochs);
+            knownEpochs = epochs;
+        }
     }
 
     /** Deletes everything but the scanned log, and regenerates the files that Ratis stores without a checksum. */

@@ -1,5 +1,7 @@
 package org.gngtree.cluster.raft;
 
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -9,6 +11,9 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  *
  * @param incarnation identifies the sender's process
  * @param started whether the sender's Raft port is open
+ * @param generations the sender's {@link MemberGenerations}
+ * @param configuredNames the coordinators in the sender's options
+ * @param termWriteMillis the time that the sender needed, at its start, to store a term durably
  * @param minTerm in a request, the term that the receiver must durably reach before it replies
  */
 record PeerMessage(
@@ -18,8 +23,11 @@ record PeerMessage(
         UUID incarnation,
         boolean started,
         MemberState state,
+        Map<String, Long> generations,
+        List<String> configuredNames,
+        long termWriteMillis,
         long minTerm) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
     private static final CBORMapper MAPPER = new CBORMapper();
 
     static PeerMessage fromBytes(byte[] bytes, UUID expectedClusterId) {

@@ -1,7 +1,11 @@
 package org.gngtree.cluster.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,12 +28,23 @@ final class PeerPoller {
     private final RatisOptions options;
     private final ReplicatedLog.Peers peers;
     private final LocalMember localMember;
+    private final MemberGenerations generations;
+    private final long termWriteMillis;
     private final UUID incarnation = UUID.randomUUID();
     private final Map<String, Member> members = new ConcurrentHashMap<>();
     /** The incarnations of the started members that replied to the latest poll. */
     private final Map<String, UUID> connectedIncarnations = new ConcurrentHashMap<>();
+    /** The replies to the latest poll; null before the first one. */
+    private volatile @Nullable Map<String, PeerMessage> latestReplies;
 
-    PeerPoller(RatisOptions options, ReplicatedLog.Peers peers, LocalMember localMember) {
+    PeerPoller(
+            RatisOptions options,
+            ReplicatedLog.Peers peers,
+            LocalMember localMember,
+            MemberGenerations generations,
+            Duration termWriteDuration) {
+        this.generations = generations;
+        this.termWriteMillis = termWriteDuration.toMillis();
         this.options = options;
         this.peers = peers;
         this.localMember = localMember;
@@ -41,16 +56,29 @@ final class PeerPoller {
         return members.get(name);
     }
 
+    /** Returns whether {@code name} did not reply to the latest poll. */
+    boolean isUnresponsive(String name) {
+        Map<String, PeerMessage> replies = latestReplies;
+        return replies != null && !name.equals(options.name()) && !replies.containsKey(name);
+    }
+
+    /** Returns the slowest durable write of a term among the members of the latest poll. */
+    Duration findSlowestTermWrite() {
+        return Duration.ofMillis(Objects.requireNonNull(latestReplies).values().stream()
+                .mapToLong(PeerMessage::termWriteMillis)
+                .reduce(termWriteMillis, Math::max));
+    }
+
     /** Blocks until every member has replied or timed out. Members that reply have reached {@code minTerm}. */
     PollResult pollMembers(long minTerm) {
         byte[] request = createMessage(minTerm);
-        Map<String, MemberState> states = new ConcurrentHashMap<>();
+        Map<String, PeerMessage> replies = new ConcurrentHashMap<>();
         CompletableFuture.allOf(members.values().stream()
                         .filter(member -> !member.name().equals(options.name()))
                         .map(member -> peers.sendMessage(member.transportAddress(), request)
                                 .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                                 .thenAcceptAsync(
-                                        reply -> states.put(member.name(), acceptReply(member, reply, minTerm)),
+                                        reply -> replies.put(member.name(), acceptReply(member, reply, minTerm)),
                                         RatisMember.BACKGROUND)
                                 .exceptionally(error -> {
                                     LOGGER.debug("No state from {}: {}", member.name(), error.toString());
@@ -59,8 +87,12 @@ final class PeerPoller {
                                 }))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
-        states.put(options.name(), localMember.getState());
-        return new PollResult(states, options.getMemberNames());
+        // One reply can show that the sender of another is replaced.
+        replies.values().removeIf(reply -> generations.isReplaced(reply.sender()));
+        latestReplies = replies;
+        Map<String, MemberState> states = new HashMap<>(Map.of(options.name(), localMember.getState()));
+        replies.forEach((name, reply) -> states.put(name, reply.state()));
+        return PollResult.fromReplies(options.name(), states, options.getMemberNames());
     }
 
     byte[] answerRequest(byte[] bytes) throws IOException {
@@ -69,23 +101,33 @@ final class PeerPoller {
             throw new IOException("received a poll from another coordinator named " + options.name());
         }
         observeSender(request);
-        if (localMember.getState().term() < request.minTerm()) {
+        if (!generations.isReplaced(request.sender()) && localMember.getState().term() < request.minTerm()) {
             localMember.raiseTerm(request.minTerm());
         }
         return createMessage(0);
     }
 
-    private MemberState acceptReply(Member destination, byte[] bytes, long minTerm) {
+    private PeerMessage acceptReply(Member destination, byte[] bytes, long minTerm) {
         PeerMessage reply = PeerMessage.fromBytes(bytes, options.clusterId());
         if (!reply.sender().name().equals(destination.name()) || reply.state().term() < minTerm) {
             throw new IllegalStateException("reply is from %s in term %d; expected %s in term %d or later"
                     .formatted(reply.sender().name(), reply.state().term(), destination.name(), minTerm));
         }
         observeSender(reply);
-        return reply.state();
+        return reply;
     }
 
+    /** A replaced sender is ignored, but gets a reply, from which it learns that it must end. */
     private void observeSender(PeerMessage message) {
+        try {
+            generations.mergeGenerations(message.generations());
+        } catch (IOException exception) {
+            localMember.reportFailure(exception);
+            throw new UncheckedIOException(exception);
+        }
+        if (generations.isReplaced(message.sender())) {
+            return;
+        }
         String name = message.sender().name();
         members.put(name, message.sender());
         boolean reconnected = message.started()
@@ -101,6 +143,9 @@ final class PeerPoller {
                         incarnation,
                         localMember.isStarted(),
                         localMember.getState(),
+                        generations.getGenerations(),
+                        options.getMemberNames(),
+                        termWriteMillis,
                         minTerm)
                 .toBytes();
     }
@@ -116,5 +161,8 @@ final class PeerPoller {
 
         /** {@code reconnected} is true if the sender has just started or become reachable again. */
         void observePeer(PeerMessage message, boolean reconnected);
+
+        /** Stops the member for good. */
+        void reportFailure(IOException cause);
     }
 }

@@ -15,11 +15,33 @@ import org.gngtree.cluster.raft.MemberState.Integrity;
  * The states that one poll collected, the polling member's own included, and the rejoin rules, which are pure
  * functions of those states.
  *
+ * @param localName the polling member
+ * @param states another member that {@link MemberState#yieldsTo yields} is listed as {@link MemberState#LOST}
  * @param configuredNames the members in the options; they form the group while every log is empty
  */
-record PollResult(Map<String, MemberState> states, List<String> configuredNames) {
+record PollResult(String localName, Map<String, MemberState> states, List<String> configuredNames) {
     private static final String FORCED_RECOVERY_STEP =
             "stop all coordinators and run 'gngtree coordinator --force-recovery' on the one with the highest log position";
+
+    static PollResult fromReplies(String localName, Map<String, MemberState> replies, List<String> configuredNames) {
+        Map<String, MemberState> states = new TreeMap<>(replies);
+        states.replaceAll((name, state) ->
+                !name.equals(localName) && replies.values().stream().anyMatch(state::yieldsTo)
+                        ? MemberState.LOST
+                        : state);
+        return new PollResult(localName, states, configuredNames);
+    }
+
+    /** Returns the operator's steps for the conflict between the members {@code name} and {@code otherName}. */
+    static String describeConflict(String name, MemberState state, String otherName, MemberState otherState) {
+        return state.yieldsTo(otherState)
+                ? ("the history of %s, which stems from an old copy or an abandoned forced recovery, conflicts with"
+                                + " that of %s. To rejoin, start %1$s with an empty data directory and the current"
+                                + " cluster.json. To keep its history instead, stop all coordinators and run 'gngtree"
+                                + " coordinator --force-recovery' on it")
+                        .formatted(name, otherName)
+                : AppliedHistory.describeConflict(name, otherName);
+    }
 
     /** Returns the state with the highest log. */
     MemberState getBestState() {
@@ -50,13 +72,8 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
 
     /** Returns why the poll is not sufficient, with the operator's recovery step. */
     Optional<String> findObstacle() {
-        if (Epochs.getEpoch(getMaxTerm())
-                > Epochs.getEpoch(getBestState().position().term())) {
-            return Optional.of(
-                    "no coordinator with the log of the latest forced recovery has replied. Start one or, if they are lost, "
-                            + FORCED_RECOVERY_STEP);
-        }
         return findConflict()
+                .or(this::checkEpoch)
                 .or(this::checkWitnesses)
                 .or(() -> checkVoters(getVoters()))
                 .or(() -> checkVoters(getBestState().previousVoters()));
@@ -80,7 +97,7 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
         return !state.position().equals(LogPosition.EMPTY)
                 && state.position().isBefore(getBestState().position())
                 && (isSuperseded(state)
-                        || (hasSoleVoter(state) && state.voters().contains(name)));
+                        || (state.hasSoleVoter() && state.voters().contains(name)));
     }
 
     /** Returns whether {@code name} is a voter that must count as damaged until it has caught up. */
@@ -100,14 +117,27 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
 
     private Optional<String> findConflict() {
         List<String> names = states.keySet().stream()
-                .filter(name -> !isSuperseded(getState(name)))
+                .filter(name -> !getBestState().supersedesEpochOf(getState(name)))
+                .sorted(Comparator.comparing(name -> !name.equals(localName)))
                 .toList();
         return names.stream()
                 .flatMap(first -> names.stream()
-                        .filter(second ->
-                                first.compareTo(second) < 0 && getState(first).conflictsWith(getState(second)))
-                        .map(second -> AppliedHistory.describeConflict(first, second)))
+                        .filter(second -> getState(first).conflictsWith(getState(second)))
+                        .map(second -> describeConflict(first, getState(first), second, getState(second))))
                 .findFirst();
+    }
+
+    /** No member discards its log for a recovery that may still turn out to be abandoned. */
+    private Optional<String> checkEpoch() {
+        MemberState best = getBestState();
+        if (Epochs.getEpoch(getMaxTerm()) > Epochs.getEpoch(best.position().term())) {
+            return Optional.of(
+                    "no coordinator with the log of the latest forced recovery has replied. Start one or, if they are lost, "
+                            + FORCED_RECOVERY_STEP);
+        }
+        return best.hasUnusedRecovery() && !best.voters().contains(localName)
+                ? Optional.of(best.voters().getFirst() + " must lead first, because a recovery was forced on it")
+                : Optional.empty();
     }
 
     /** The absence of a witness resolves nothing: only its reply or a log of a later epoch does. */
@@ -152,24 +182,22 @@ record PollResult(Map<String, MemberState> states, List<String> configuredNames)
         return awaitedCount <= 0
                 ? Optional.empty()
                 : Optional.of(awaitedCount + " of the coordinators " + missingNames
-                        + " must reply first. Start them or, if they are lost, " + FORCED_RECOVERY_STEP);
+                        + " must reply first. Start them. In place of a lost one, start an empty data directory under its"
+                        + " name, or run 'gngtree node remove NAME' if a leader exists. Only if a majority is lost, "
+                        + FORCED_RECOVERY_STEP);
     }
 
     private boolean hasLostEntries(MemberState state) {
         return state.integrity() == Integrity.DAMAGED
                 || isSuperseded(state)
                 || (state.position().equals(LogPosition.EMPTY) && state.integrity() == Integrity.UNVERIFIED)
-                || (hasSoleVoter(state)
+                || (state.hasSoleVoter()
                         && state.position().isBefore(getBestState().position()));
     }
 
     private boolean isSuperseded(MemberState state) {
         return Epochs.getEpoch(state.position().term())
                 < Epochs.getEpoch(getBestState().position().term());
-    }
-
-    private static boolean hasSoleVoter(MemberState state) {
-        return state.voters().size() == 1 && state.previousVoters().isEmpty();
     }
 
     /** Lists each member's log position, for the operator. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -36,7 +37,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile @Nullable Thread supervisor;
-    private volatile @Nullable PeerPoller poller;
+    private volatile @Nullable MemberStarter memberStarter;
     private volatile @Nullable RatisMember member;
 
     public RatisLog(RatisOptions options) {
@@ -73,6 +74,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public Set<Long> getSupersededEpochs() {
+        MemberStarter current = memberStarter;
+        return current == null ? Set.of() : current.getSupersededEpochs();
+    }
+
+    @Override
     public boolean isVoting() {
         RatisMember running = findRunningMember();
         return running != null && running.isVoting();
@@ -95,14 +102,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<byte[]> handlePeerMessage(byte[] message) {
-        PeerPoller current = poller;
+        MemberStarter current = memberStarter;
         if (current == null || stopped.get()) {
             return createNotRunningFailure();
         }
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return current.answerRequest(message);
+                        return current.getPoller().answerRequest(message);
                     } catch (IOException exception) {
                         throw new CompletionException(exception);
                     }
@@ -129,7 +136,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private void runMember(StateMachine stateMachine, Peers peers) {
         try {
             MemberStarter starter = new MemberStarter(options, peers, this::reportFailure);
-            poller = starter.getPoller();
+            memberStarter = starter;
             PollResult poll = starter.awaitSufficientPoll(stopSignal);
             if (poll != null) {
                 try (RatisMember started = starter.startMember(poll, stateMachine)) {

@@ -3,10 +3,13 @@ package org.gngtree.cluster.raft;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,6 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -71,7 +76,10 @@ final class RatisMember implements Closeable {
             Thread.ofPlatform().name("raft-submitter").daemon().factory());
 
     private final ReadBarrier readBarrier = new ReadBarrier(() -> appendMessage(StateMachineAdapter.BARRIER));
-    private final AtomicBoolean addingMember = new AtomicBoolean();
+    private final AtomicBoolean changingMembers = new AtomicBoolean();
+    /** Whether the member started as one of a new group, so that its empty log is no sign of an erased disk. */
+    private final boolean bootstrapping;
+
     private volatile boolean damaged;
 
     /** Starts the server, with a closed gate, on storage that has adopted the term of {@code poll}. */
@@ -80,10 +88,13 @@ final class RatisMember implements Closeable {
             PollResult poll,
             ReplicatedLog.StateMachine stateMachine,
             Function<String, @Nullable Member> memberLookup,
+            MemberGenerations generations,
+            Duration electionTimeout,
             Consumer<Throwable> failureHandler)
             throws IOException {
         layout = StorageLayout.fromOptions(options);
         damaged = Files.exists(layout.getDamageMarkerFile());
+        bootstrapping = Files.exists(layout.getBootstrapMarkerFile());
         history = new AppliedHistory(layout.getAppliedHistoryFile(), Epochs.getEpoch(poll.getMaxTerm()));
         synchronizer = new DirectorySynchronizer(layout);
         groupId = RaftGroupId.valueOf(options.clusterId());
@@ -98,7 +109,7 @@ final class RatisMember implements Closeable {
         Parameters parameters = new Parameters();
         parameters.put(
                 GatedRpcType.FACTORY_PARAMETER,
-                new GatedRpcType.Factory(RatisSettings.createGrpcFactory(options), gate, memberLookup),
+                new GatedRpcType.Factory(RatisSettings.createGrpcFactory(options), gate, memberLookup, generations),
                 ServerFactory.class);
         // By default, Ratis calls System.exit if the port is in use.
         ExitUtils.disableSystemExit();
@@ -107,7 +118,7 @@ final class RatisMember implements Closeable {
                 .setGroup(RaftGroup.valueOf(groupId, listInitialPeers(options.name(), poll.getVoters(), memberLookup)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(adapter)
-                .setProperties(RatisSettings.createProperties(options))
+                .setProperties(RatisSettings.createProperties(options, electionTimeout))
                 .setParameters(parameters)
                 .build();
         division = server.getDivision(groupId);
@@ -161,9 +172,11 @@ final class RatisMember implements Closeable {
                 position,
                 empty ? List.of() : listNames(configuration.getCurrentPeers()),
                 empty ? List.of() : listNames(configuration.getPreviousPeers()),
-                integrity,
+                empty && bootstrapping && integrity == Integrity.UNVERIFIED ? Integrity.BOOTSTRAPPING : integrity,
                 history.getRanges(),
-                List.of());
+                List.of(),
+                Set.of(),
+                getLeaderTerm().isPresent());
     }
 
     /** Makes the applied history durable, and deletes the marker files that no longer apply. */
@@ -220,37 +233,39 @@ final class RatisMember implements Closeable {
                 .toList());
     }
 
-    /** Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. */
-    void observePeer(PeerMessage message, boolean reconnected) {
+    /**
+     * Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. A voter
+     * that is unresponsive and missing from that sender's options has been retired, and would block the sender's poll.
+     * It is removed first, and like any member is added again if it does return.
+     */
+    void observePeer(PeerMessage message, boolean reconnected, Predicate<String> isUnresponsive) {
         if (reconnected) {
             BACKGROUND.execute(() -> GatedRpc.fromDivision(division).reconnectPeer(message.sender()));
         }
         RaftPeer peer = RatisSettings.createPeer(message.sender());
         long peerTerm = message.state().term();
         long leaderTerm = getLeaderTerm().orElse(-1);
-        if (leaderTerm < 0
-                || !message.started()
-                || isInConfiguration(peer.getId())
-                || Epochs.getEpoch(peerTerm) != gate.getEpoch()
-                || !addingMember.compareAndSet(false, true)) {
+        if (leaderTerm < 0 || isInConfiguration(peer.getId())) {
             return;
         }
-        // Ratis ignores a higher term in the replies of a member that it is adding, and would retry forever.
-        CompletableFuture<Void> change = peerTerm > leaderTerm
-                ? submitRequest(() -> {
-                    gate.raiseTerm(peerTerm);
-                    return CompletableFuture.completedFuture(null);
-                })
-                : changeVoters(voters -> Stream.concat(voters.stream(), Stream.of(peer))
-                        .distinct()
-                        .toList());
-        change.whenComplete((result, error) -> {
-            addingMember.set(false);
-            if (error != null) {
-                LOGGER.info(
-                        "Adding {} to the Raft group failed and will be retried: {}", peer.getId(), error.toString());
-            }
-        });
+        Optional<String> retiredName = listNames(division.getRaftConf().getCurrentPeers()).stream()
+                .filter(name -> !message.configuredNames().contains(name) && isUnresponsive.test(name))
+                .findFirst();
+        if (retiredName.isPresent()) {
+            startMembershipChange("Removing " + retiredName.get(), () -> removeMember(retiredName.get()));
+        } else if (message.started() && Epochs.getEpoch(peerTerm) == gate.getEpoch()) {
+            // Ratis ignores a higher term in the replies of a member that it is adding, and would retry forever.
+            startMembershipChange(
+                    "Adding " + peer.getId(),
+                    () -> peerTerm > leaderTerm
+                            ? submitRequest(() -> {
+                                gate.raiseTerm(peerTerm);
+                                return CompletableFuture.completedFuture(null);
+                            })
+                            : changeVoters(voters -> Stream.concat(voters.stream(), Stream.of(peer))
+                                    .distinct()
+                                    .toList()));
+        }
     }
 
     /** Ratis triggers snapshots by entry count only, so large commands could fill the disk. */
@@ -273,6 +288,17 @@ final class RatisMember implements Closeable {
         try (synchronizer;
                 history) {
             server.close();
+        }
+    }
+
+    private void startMembershipChange(String description, Supplier<CompletableFuture<Void>> change) {
+        if (changingMembers.compareAndSet(false, true)) {
+            change.get().whenComplete((result, error) -> {
+                changingMembers.set(false);
+                if (error != null) {
+                    LOGGER.info("{} failed and will be retried: {}", description, error.toString());
+                }
+            });
         }
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of one coordinator's {@link RatisLog}.
  *
- * @param name this coordinator's name; at most one process per name may run at a time
+ * @param name this coordinator's name; at most one process per name and generation may run at a time
  * @param directory the storage directory, used by this member alone
  * @param bindHost the only host that the Raft port is bound to
  * @param members all coordinators, this one included
@@ -41,8 +41,12 @@ public record RatisOptions(
         return members.stream().map(Member::name).toList();
     }
 
-    /** A coordinator. Both addresses have the form host:port. */
-    public record Member(String name, String raftAddress, String transportAddress) {}
+    /**
+     * A coordinator. Both addresses have the form host:port.
+     *
+     * @param generation exceeds that of every process that this one has replaced
+     */
+    public record Member(String name, long generation, String raftAddress, String transportAddress) {}
 
     /** PEM files; the private key is in PKCS#8 format. */
     public record Tls(Path caCertificate, Path certificate, Path privateKey) {}

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.raft;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -23,7 +24,23 @@ final class RatisSettings {
     static final long SNAPSHOT_ENTRY_COUNT = 4096;
     static final long SNAPSHOT_BYTE_COUNT = 64 << 20;
 
+    /** Long enough for a one-core machine under load. */
+    static final Duration MIN_ELECTION_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A vote needs one and a half writes of the term in sequence, and can queue behind that of another candidate. */
+    private static final int TERM_WRITES_PER_ELECTION = 3;
+
     private RatisSettings() {}
+
+    /** Returns the lower bound of the random election timeout. Ratis cannot change it while it runs. */
+    static Duration selectElectionTimeout(Duration termWriteDuration) {
+        return Duration.ofMillis(Math.clamp(
+                TERM_WRITES_PER_ELECTION * termWriteDuration.toMillis(),
+                MIN_ELECTION_TIMEOUT.toMillis(),
+                MAX_ELECTION_TIMEOUT.toMillis()));
+    }
 
     static RaftPeer createPeer(Member member) {
         return RaftPeer.newBuilder()
@@ -32,10 +49,10 @@ final class RatisSettings {
                 .build();
     }
 
-    static RaftProperties createProperties(RatisOptions options) {
+    static RaftProperties createProperties(RatisOptions options, Duration electionTimeout) {
         RaftProperties properties = new RaftProperties();
         configureNetwork(properties, options);
-        configureElections(properties);
+        configureElections(properties, electionTimeout.toMillis());
         configureStorage(properties, options);
         return properties;
     }
@@ -73,12 +90,13 @@ final class RatisSettings {
         RaftServerConfigKeys.setStagingCatchupGap(properties, 100);
     }
 
-    private static void configureElections(RaftProperties properties) {
-        // Long enough for a one-core machine under load. Pre-vote keeps the short first timeout from deposing a leader.
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(1_000));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(2_000));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(300));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(1_000));
+    private static void configureElections(RaftProperties properties, long timeoutMillis) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMillis));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(2 * timeoutMillis));
+        RaftServerConfigKeys.Rpc.setRequestTimeout(properties, toDuration(3 * timeoutMillis));
+        // Pre-vote keeps the short first timeout from deposing a leader.
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(3 * timeoutMillis / 10));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(timeoutMillis));
         RaftServerConfigKeys.LeaderElection.setPreVote(properties, true);
         // A deposed leader may have the only electable log, and by default waits 10 s before it is a candidate.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(2_000));

@@ -2,11 +2,15 @@ package org.gngtree.cluster.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.StreamSupport;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -79,7 +83,23 @@ final class RewindingLogAppender extends GrpcLogAppender {
     /** Ratis spins after an error if it has nothing to send, and misses a signal that arrives just before it waits. */
     @Override
     public long getWaitTimeMs() {
-        return Math.clamp(super.getWaitTimeMs(), hasAppendEntries() ? 0 : 1, MAX_WAIT_MILLIS);
+        return Math.clamp(
+                super.getWaitTimeMs(),
+                hasAppendEntries() && isSendable(getFollower().getNextIndex()) ? 0 : 1,
+                MAX_WAIT_MILLIS);
+    }
+
+    /** Ratis derives the interval from the leader's election timeout, but a follower may have a shorter one. */
+    @Override
+    public long getHeartbeatWaitTimeMs() {
+        long timeoutMillis = RatisSettings.MIN_ELECTION_TIMEOUT.toMillis();
+        return Math.min(
+                super.getHeartbeatWaitTimeMs(),
+                Math.max(
+                        timeoutMillis / 2
+                                - getFollower().getLastRpcResponseTime().elapsedTimeMs(),
+                        timeoutMillis / 4
+                                - getFollower().getLastHeartbeatSendTime().elapsedTimeMs()));
     }
 
     /** Returns null if nothing should be sent. */
@@ -91,7 +111,8 @@ final class RewindingLogAppender extends GrpcLogAppender {
             return null;
         }
         try {
-            return super.newAppendEntriesRequest(callId, heartbeat);
+            AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+            return request == null ? null : prepareRequest(request);
         } catch (RaftLogIOException exception) {
             // The entries were purged just now, so the next iteration sends the snapshot.
             if (getFollower().getNextIndex() < getRaftLog().getStartIndex()) {
@@ -113,7 +134,12 @@ final class RewindingLogAppender extends GrpcLogAppender {
             }
             throw new UncheckedIOException(exception);
         }
-        return super.newInstallSnapshotRequests(requestId, snapshot);
+        Iterable<InstallSnapshotRequestProto> requests = super.newInstallSnapshotRequests(requestId, snapshot);
+        return () -> StreamSupport.stream(requests.spliterator(), false)
+                .map(request -> request.toBuilder()
+                        .setServerRequest(GatedRpc.fromDivision(getServer()).stampHeader(request.getServerRequest()))
+                        .build())
+                .iterator();
     }
 
     /** Ratis would replace a failed appender with one whose acknowledgements the leader's commit rule ignores. */
@@ -132,5 +158,28 @@ final class RewindingLogAppender extends GrpcLogAppender {
         } finally {
             runningAppenders.remove(this);
         }
+    }
+
+    /** Stamps {@code request} and keeps its sendable entries. Returns null if it had only others. */
+    private @Nullable AppendEntriesRequestProto prepareRequest(AppendEntriesRequestProto request) {
+        List<LogEntryProto> entries = request.getEntriesList().stream()
+                .takeWhile(entry -> isSendable(entry.getIndex()))
+                .toList();
+        if (entries.isEmpty() && request.getEntriesCount() > 0) {
+            return null;
+        }
+        return request.toBuilder()
+                .setServerRequest(GatedRpc.fromDivision(getServer()).stampHeader(request.getServerRequest()))
+                .clearEntries()
+                .addAllEntries(entries)
+                .build();
+    }
+
+    /** A sole voter that lost an entry in a crash, while a follower has it, could not be told from an old copy. */
+    private boolean isSendable(long index) {
+        RaftConfiguration configuration = getServer().getRaftConf();
+        return index <= getRaftLog().getFlushIndex()
+                || (configuration.getCurrentPeers().size() != 1
+                        && configuration.getPreviousPeers().size() != 1);
     }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the term of each valid entry, from {@code firstIndex} on
  * @param configuration the last valid configuration entry
  * @param validBytes the header and the valid records
- * @param damaged whether entries are unreadable that may have been fsynced; false for a torn last record
+ * @param damaged whether entries are unreadable that may have been fsynced; false for a torn write at the end
  */
 record SegmentFile(
         Path file,
@@ -39,6 +39,7 @@ record SegmentFile(
         byte[] validBytes,
         boolean damaged) {
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+    private static final int SECTOR_SIZE = 512;
     private static final Pattern FILE_NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
 
     /** Returns the segments in {@code directory} in log order. */
@@ -106,14 +107,23 @@ record SegmentFile(
             offset += CodedOutputStream.computeUInt32SizeNoTag(entrySize) + entrySize + Integer.BYTES;
         }
         boolean damaged =
-                lastIndex == Long.MAX_VALUE ? hasRecordAfter(bytes, offset) : firstIndex + terms.size() <= lastIndex;
+                lastIndex == Long.MAX_VALUE ? isDamagedAt(bytes, offset) : firstIndex + terms.size() <= lastIndex;
         return new SegmentFile(file, firstIndex, terms, configuration, Arrays.copyOf(bytes, offset), damaged);
     }
 
-    private static boolean hasRecordAfter(byte[] bytes, int offset) throws IOException {
-        for (int start = offset; start < bytes.length; start++) {
-            if (parseRecord(bytes, start) != null) {
+    /**
+     * One write holds many records, and a power loss can keep any of its sectors. The others still hold the preallocated
+     * zeros, so a valid record after an invalid one proves damage only if no such sector lies between them.
+     */
+    private static boolean isDamagedAt(byte[] bytes, int offset) throws IOException {
+        boolean isSectorZero = true;
+        for (int index = offset; index < bytes.length; index++) {
+            if (parseRecord(bytes, index) != null) {
                 return true;
+            }
+            isSectorZero = bytes[index] == 0 && (isSectorZero || index % SECTOR_SIZE == 0);
+            if (isSectorZero && (index + 1) % SECTOR_SIZE == 0) {
+                return false;
             }
         }
         return false;

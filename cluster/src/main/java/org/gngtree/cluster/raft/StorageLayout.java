@@ -50,6 +50,16 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("witnesses");
     }
 
+    /** Holds the {@link KnownEpochs}. */
+    Path getEpochFile() {
+        return groupDirectory.resolveSibling("epochs");
+    }
+
+    /** Holds the {@link MemberGenerations}. */
+    Path getGenerationFile() {
+        return groupDirectory.resolveSibling("generations");
+    }
+
     Path getRecoveryPermitFile() {
         return groupDirectory.resolveSibling("recovery-permit");
     }

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.runtime;
 
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One coordinator's member of the consensus group. No method blocks; failures complete the future exceptionally. */
@@ -13,6 +14,9 @@ public interface ReplicatedLog {
 
     /** Returns the term if this member is the leader and has applied all entries of earlier terms. */
     OptionalLong getLeaderTerm();
+
+    /** Returns the epochs above 0 that the operator gave up for the current one. */
+    Set<Long> getSupersededEpochs();
 
     /** Returns whether this member takes part in elections. */
     boolean isVoting();

@@ -54,6 +54,8 @@ final class LoopbackGroup implements Closeable {
     private final Map<String, TcpForwarder> forwarders = new ConcurrentHashMap<>();
     private final Set<List<Integer>> blockedLinks = ConcurrentHashMap.newKeySet();
     private final Set<List<Integer>> blockedRaftLinks = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, int[]> configuredIndexesByMember = new ConcurrentHashMap<>();
+    private final Set<Integer> unpolledMembers = ConcurrentHashMap.newKeySet();
     private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> failedMembers = ConcurrentHashMap.newKeySet();
     private final AtomicLong nextId = new AtomicLong();
@@ -102,18 +104,41 @@ final class LoopbackGroup implements Closeable {
 
     /** Adds a member to the options of the members that start afterwards. */
     void addMember() {
-        members.add(createMember(members.size()));
+        members.add(createMember(members.size(), 0));
     }
 
     /** Gives the member new addresses in the options of the members that start afterwards. */
     void changeAddresses(int index) {
-        members.set(index, createMember(index));
+        members.set(index, createMember(index, members.get(index).generation()));
+    }
+
+    /**
+     * Appends a member with the name of member {@code index}, a higher generation and its own addresses and disk, and
+     * returns its index. Only the new member has the changed options.
+     */
+    int addReplacement(int index) {
+        int replacementIndex = members.size();
+        int[] otherIndexes = listOthers(index);
+        IntStream.of(listIndexes()).forEach(other -> configureMembers(other, listIndexes()));
+        members.add(createMember(index, members.get(index).generation() + 1));
+        configureMembers(
+                replacementIndex,
+                IntStream.concat(IntStream.of(otherIndexes), IntStream.of(replacementIndex))
+                        .toArray());
+        return replacementIndex;
+    }
+
+    /** Lists only {@code configuredIndexes} in the options of member {@code index}, from its next start on. */
+    void configureMembers(int index, int... configuredIndexes) {
+        configuredIndexesByMember.put(index, configuredIndexes);
     }
 
     RatisOptions createOptions(int index) {
         return createOptions(
                 index,
-                members.stream().map(member -> routeMember(index, member)).toList());
+                IntStream.of(configuredIndexesByMember.getOrDefault(index, listIndexes()))
+                        .mapToObj(other -> routeMember(index, members.get(other)))
+                        .toList());
     }
 
     Path getDirectory(int index) {
@@ -171,9 +196,11 @@ final class LoopbackGroup implements Closeable {
         MemberState state = MemberStorage.openStorage(options, false).getState();
         return new RatisMember(
                 options,
-                new PollResult(Map.of(options.name(), state), options.getMemberNames()),
+                new PollResult(options.name(), Map.of(options.name(), state), options.getMemberNames()),
                 new RecordingStateMachine(),
                 name -> members.get(options.getMemberNames().indexOf(name)),
+                new MemberGenerations(options),
+                RatisSettings.MIN_ELECTION_TIMEOUT,
                 _ -> failedMembers.add(index));
     }
 
@@ -216,6 +243,11 @@ final class LoopbackGroup implements Closeable {
                 }
             }
         }
+    }
+
+    /** Drops the polls from and to member {@code index}, but no Raft message. */
+    void blockPolls(int index) {
+        unpolledMembers.add(index);
     }
 
     void isolateMember(int index) {
@@ -269,6 +301,31 @@ final class LoopbackGroup implements Closeable {
                 "a leader exists",
                 () -> leader.updateAndGet(previous -> findLeader().orElse(-1)) >= 0);
         return leader.get();
+    }
+
+    /** Returns the state that member {@code index} reports to a poll, or null while it opens its storage. */
+    MemberState pollMember(int index) {
+        Member observer = members.get(listOthers(index)[0]);
+        PeerMessage request = new PeerMessage(
+                PeerMessage.FORMAT_VERSION,
+                clusterId,
+                routeMember(index, observer),
+                UUID.randomUUID(),
+                false,
+                MemberState.LOST,
+                Map.of(),
+                createOptions(index).getMemberNames(),
+                0,
+                0);
+        return getLog(index)
+                .handlePeerMessage(request.toBytes())
+                .handle((reply, error) ->
+                        error == null ? PeerMessage.fromBytes(reply, clusterId).state() : null)
+                .join();
+    }
+
+    boolean hasWitness(int index) {
+        return Files.exists(getLayout(index).getWitnessFile());
     }
 
     /** Observes the group for several election timeouts. */
@@ -365,6 +422,8 @@ final class LoopbackGroup implements Closeable {
             int destination = entry.getKey();
             if (entry.getValue().member().transportAddress().equals(address) && running.containsKey(source)) {
                 return blockedLinks.contains(List.of(source, destination))
+                                || unpolledMembers.contains(source)
+                                || unpolledMembers.contains(destination)
                         ? CompletableFuture.failedFuture(new IOException("no route to " + address))
                         : entry.getValue()
                                 .log()
@@ -384,13 +443,20 @@ final class LoopbackGroup implements Closeable {
                         message.incarnation(),
                         message.started(),
                         message.state(),
+                        message.generations(),
+                        message.configuredNames(),
+                        message.termWriteMillis(),
                         message.minTerm())
                 .toBytes();
     }
 
     /** Returns {@code member} with the Raft address under which {@code source} reaches it. */
     private Member routeMember(int source, Member member) {
-        int destination = Integer.parseInt(member.name().substring("coordinator-".length()));
+        int destination = IntStream.of(listIndexes())
+                .filter(index -> members.get(index).name().equals(member.name())
+                        && members.get(index).generation() == member.generation())
+                .findFirst()
+                .orElseThrow();
         if (destination == source) {
             return member;
         }
@@ -407,15 +473,16 @@ final class LoopbackGroup implements Closeable {
                 throw new UncheckedIOException(exception);
             }
         });
-        return new Member(member.name(), "127.0.0.1:" + forwarder.getPort(), member.transportAddress());
+        return new Member(
+                member.name(), member.generation(), "127.0.0.1:" + forwarder.getPort(), member.transportAddress());
     }
 
-    private static Member createMember(int index) {
+    private static Member createMember(int index, long generation) {
         int port = IntStream.generate(NEXT_PORT::getAndIncrement)
                 .filter(LoopbackGroup::isPortFree)
                 .findFirst()
                 .orElseThrow();
-        return new Member("coordinator-" + index, "127.0.0.1:" + port, "transport:" + port);
+        return new Member("coordinator-" + index, generation, "127.0.0.1:" + port, "transport:" + port);
     }
 
     private static int parseRaftPort(Member member) {

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.gngtree.core.io.DurableFiles;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the files that Ratis wrote for a group of one, where no other member can hide a wrong repair. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,6 +53,45 @@ class MemberStorageTest {
         Files.write(file, Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096), StandardOpenOption.APPEND);
 
         group.startGroup(1);
+    }
+
+    /** The first sectors of an unfinished write keep their zeros, and a later one holds a whole record. */
+    @Test
+    void tornWriteOfSeveralRecordsIsDropped() throws IOException {
+        SegmentFile segment =
+                SegmentFile.readDirectory(layout.getLogDirectory()).getLast();
+        Path scratchDirectory = Files.createDirectory(root.resolve("scratch"));
+        SegmentFile.writeFile(
+                scratchDirectory,
+                LogEntryProto.newBuilder()
+                        .setTerm(segment.terms().getLast())
+                        .setIndex(segment.getLastIndex() + 9)
+                        .build());
+        byte[] laterSegment =
+                SegmentFile.readDirectory(scratchDirectory).getFirst().validBytes();
+        int pageEnd = (segment.validBytes().length / 4096 + 1) * 4096;
+        Files.write(segment.file(), Arrays.copyOf(segment.validBytes(), pageEnd));
+        Files.write(segment.file(), laterSegment, StandardOpenOption.APPEND);
+
+        assertThat(MemberStorage.openStorage(group.createOptions(0), false)
+                        .getState()
+                        .integrity())
+                .isEqualTo(MemberState.Integrity.UNVERIFIED);
+        group.startGroup(1);
+    }
+
+    /** Zeros in place of applied entries look like a torn write, whether or not records follow them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4096})
+    void zerosInPlaceOfAppliedEntriesAreDamage(int intactSuffixSize) throws IOException {
+        SegmentFile segment =
+                SegmentFile.readDirectory(layout.getLogDirectory()).getLast();
+        byte[] bytes = segment.validBytes();
+        Arrays.fill(bytes, bytes.length - intactSuffixSize - 4096, bytes.length - intactSuffixSize, (byte) 0);
+        Files.write(segment.file(), bytes);
+
+        assertThatThrownBy(() -> MemberStorage.openStorage(group.createOptions(0), false))
+                .hasMessageContaining("is damaged");
     }
 
     /**

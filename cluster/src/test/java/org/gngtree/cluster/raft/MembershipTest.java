@@ -57,6 +57,64 @@ class MembershipTest {
     }
 
     @Test
+    void successorJoinsInPlaceOfVoterThatItsOptionsOmit() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(1);
+            group.addMember();
+            group.configureMembers(3, 0, 2, 3);
+
+            group.startMembers(3);
+            group.awaitConvergence();
+
+            group.stopMembers(0);
+            group.startMembers(0);
+            group.awaitConvergence();
+        }
+    }
+
+    /** The other members have the old options, and restart, so only their disks know of the replacement. */
+    @Test
+    void replacedProcessStopsWhenItStartsAgain() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(0);
+            int replacement = group.addReplacement(0);
+            group.startMembers(replacement);
+            group.awaitConvergence();
+            group.stopMembers(1, 2, replacement);
+
+            group.startMembers(0, 1, 2);
+
+            LoopbackGroup.waitUntil(
+                    "member 0 stops or votes",
+                    () -> group.hasFailed(0) || group.getLog(0).isVoting());
+            assertThat(group.hasFailed(0)).isTrue();
+            group.stopMembers(0);
+            group.startMembers(replacement);
+            group.awaitConvergence();
+        }
+    }
+
+    /** No poll tells the replaced process, and its Raft port stays connected to the member with which it is a majority. */
+    @Test
+    void replacedProcessThatKeepsRunningIsNoPartOfQuorum() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int replaced = group.startGroup(10);
+            int[] others = group.listOthers(replaced);
+            int replacement = group.addReplacement(replaced);
+            group.blockPolls(replaced);
+            group.startMembers(replacement);
+            LoopbackGroup.waitUntil("the replacement votes", group.getLog(replacement)::isVoting);
+
+            group.stopMembers(replacement, others[0]);
+
+            LoopbackGroup.waitUntil("no leader exists", () -> group.findLeader().isEmpty());
+            group.assertNoLeader();
+        }
+    }
+
+    @Test
     void groupGrowsFromOneToThreeMembers() {
         try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
             group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);

@@ -3,6 +3,7 @@ package org.gngtree.cluster.raft;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.raft.ModelLog.Entry;
 import org.gngtree.cluster.raft.ModelMember.Role;
 import org.gngtree.cluster.raft.ModelScenario.DiskFaults;
@@ -17,18 +18,58 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         if (scenario.allowsEvent(state, Event.DISK_FAULT)) {
             if (scenario.diskFaults() == DiskFaults.DETECTABLE) {
                 destroyOtherDisks(index);
+            } else if (scenario.diskFaults() == DiskFaults.OLD_CONFIGURATION) {
+                restoreConfiguration(index);
             } else if (scenario.diskFaults() == DiskFaults.UNRESTRICTED || isDiskFaultTolerated(index)) {
                 restoreDisk(index);
             }
         }
         if (scenario.allowsEvent(state, Event.FORCED_RECOVERY) && state.members[index].log.getSize() > 0) {
-            ModelState next = state.beginStep(Event.FORCED_RECOVERY, index);
-            ModelMember member = next.editMember(index);
-            member.restartProcess();
-            member.term = Epochs.getRecoveryTerm(member.term, 0, state.members.length);
-            member.log = member.log.appendEntry(new Entry(member.term, 1 << index, 0));
-            member.damaged = false;
-            member.hasPermit = true;
+            // Members are symmetric, so the second one's index in cluster.json may be below or above the first one's.
+            (state.firstRecoveryEpoch == 0 ? List.of(1) : List.of(0, 2))
+                    .forEach(configurationIndex -> forceRecovery(index, configurationIndex));
+        }
+        if (scenario.allowsEvent(state, Event.REPLACEMENT) && isDiskFaultTolerated(index)) {
+            replaceMember(index);
+        }
+    }
+
+    private void forceRecovery(int index, int configurationIndex) {
+        ModelState next = state.beginStep(Event.FORCED_RECOVERY, index);
+        ModelMember member = next.editMember(index);
+        member.restartProcess();
+        member.knownEpochs = member.knownEpochs.withRecovery(member.term, configurationIndex, 3);
+        member.term = Epochs.getFirstTerm(member.knownEpochs.findHighestEpoch());
+        member.log = member.log.appendEntry(new Entry(member.term, 1 << index, 0));
+        member.damaged = false;
+        member.hasPermit = true;
+        if (state.firstRecoveryEpoch == 0) {
+            next.firstRecoveryEpoch = Epochs.getEpoch(member.term);
+        }
+        successors.accept(next);
+    }
+
+    /** The old process keeps running, and a new one starts under its name with an empty disk. */
+    private void replaceMember(int index) {
+        ModelState next = state.beginStep(Event.REPLACEMENT, index);
+        next.members = Arrays.copyOf(next.members, state.nameCount + 1);
+        next.members[state.nameCount] = state.members[index];
+        next.replacedName = 1 << index;
+        replaceDisk(next.editMember(index), ModelLog.EMPTY, false);
+        next.members[index].knowsReplacement = true;
+        successors.accept(next);
+    }
+
+    private void restoreConfiguration(int index) {
+        Entry configuration = state.committedLog.getLastEntry();
+        if (state.committedLog.entries().getFirst().voters() == 1 << index
+                && Integer.bitCount(configuration.voters()) == state.nameCount
+                && configuration.previousVoters() == 0
+                && Arrays.stream(state.members)
+                        .allMatch(member -> member.appliedCount == state.committedLog.getSize())) {
+            ModelState next = state.beginStep(Event.DISK_FAULT, index);
+            replaceDisk(next.editMember(index), state.committedLog.getPrefix(1), false);
+            next.members[index].hasOldConfiguration = true;
             successors.accept(next);
         }
     }
@@ -36,20 +77,26 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
     private void restartMember(int index) {
         ModelMember member = state.members[index];
         // A leader sends and reports uncommitted entries before it has flushed them.
-        int flushedCount = member.role == Role.LEADER && member.commitCount < member.log.getSize()
-                ? member.log.getSize() - 1
-                : member.log.getSize();
+        int flushedCount =
+                member.role == Role.LEADER && member.commitCount < member.log.getSize() && !hasSentAsSoleVoter(index)
+                        ? member.log.getSize() - 1
+                        : member.log.getSize();
         for (int size = flushedCount; size <= member.log.getSize(); size++) {
             ModelState next = state.beginStep(Event.RESTART, index);
             ModelMember restarted = next.editMember(index);
             restarted.log = member.log.getPrefix(size);
             restarted.hasBootstrapMarker |= size == 0 && member.role == Role.LEADER;
-            // A member that is being added may hold the entry that its sole voter has lost.
-            restarted.stale |=
-                    size < member.log.getSize() && restarted.log.getLastEntry().voters() == 1 << index;
             restarted.restartProcess();
             successors.accept(next);
         }
+    }
+
+    /** A sole voter sends an entry only after its flush, also while it adds the second voter. */
+    private boolean hasSentAsSoleVoter(int index) {
+        ModelLog log = state.members[index].log;
+        return (log.getLastEntry().voters() == 1 << index || log.getLastEntry().previousVoters() == 1 << index)
+                && IntStream.range(0, state.members.length)
+                        .anyMatch(other -> other != index && state.members[other].log.equals(log));
     }
 
     private boolean isDiskFaultTolerated(int index) {
@@ -102,6 +149,8 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         member.damaged = damaged;
         member.hasBootstrapMarker = false;
         member.stale = true;
+        member.knownEpochs = KnownEpochs.NONE.withEpoch(
+                Epochs.getEpoch(member.term), member.knownEpochs.getSupersededEpochs(Epochs.getEpoch(member.term)));
         member.restartProcess();
     }
 }

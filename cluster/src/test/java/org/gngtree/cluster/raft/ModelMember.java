@@ -19,6 +19,12 @@ final class ModelMember implements Cloneable {
     /** Whether the disk has lost data since the member last caught up. No rule can read this field. */
     boolean stale;
 
+    /** Whether cluster.json lists only this member. */
+    boolean hasOldConfiguration;
+
+    boolean knowsReplacement;
+    KnownEpochs knownEpochs = KnownEpochs.NONE;
+
     Role role = Role.POLLING;
     LogPosition voteFloor = LogPosition.EMPTY;
     /** The term of a pending second poll, or 0. */
@@ -98,7 +104,9 @@ final class ModelMember implements Cloneable {
                         .mapToObj(index -> AppliedRange.fromPosition(
                                 log.entries().get(index).term(), index))
                         .toList(),
-                List.of());
+                List.of(),
+                knownEpochs.getSupersededEpochs(Epochs.getEpoch(term)),
+                false);
     }
 
     void appendKey(StringBuilder key, IntUnaryOperator renameMembers) {
@@ -113,6 +121,8 @@ final class ModelMember implements Cloneable {
                         | (damaged ? 4 : 0)
                         | (hasPermit ? 2 : 0)
                         | (stale ? 1 : 0)))
+                .append((char) ((hasOldConfiguration ? 2 : 0) | (knowsReplacement ? 1 : 0)))
+                .append((char) encodeKnownEpochs())
                 .append((char) appliedCount)
                 .append((char) commitCount)
                 .append((char) renameMembers.applyAsInt(votes));
@@ -129,6 +139,13 @@ final class ModelMember implements Cloneable {
         for (int index = commitCount; index < entryCount; index++) {
             acknowledgements |= 1L << (Byte.SIZE * (index - commitCount) + memberIndex);
         }
+    }
+
+    /** With two recoveries, the epochs are at most 5, and only the second can supersede one above 0. */
+    private int encodeKnownEpochs() {
+        return knownEpochs.supersededEpochs().entrySet().stream()
+                .mapToInt(entry -> (entry.getValue().isEmpty() ? 1 : 0x101) << entry.getKey())
+                .sum();
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.gngtree.cluster.raft;
 import java.util.function.Consumer;
 import org.gngtree.cluster.raft.ModelLog.Entry;
 import org.gngtree.cluster.raft.ModelMember.Role;
-import org.gngtree.cluster.raft.ModelScenario.DiskFaults;
 import org.gngtree.cluster.raft.ModelState.Event;
 
 /**
@@ -16,7 +15,7 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
         if (member.role == Role.LEADER) {
             appendEntries(index);
             for (int follower = 0; follower < state.members.length; follower++) {
-                if (follower != index && state.members[follower].acceptsTerm(member.term)) {
+                if (canSend(index, follower) && state.members[follower].acceptsTerm(member.term)) {
                     replicateEntry(index, follower);
                 }
             }
@@ -26,6 +25,19 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
         if (member.role == Role.CANDIDATE) {
             collectVotes(index);
         }
+    }
+
+    /** The counterpart of {@link MemberGenerations#checkSender}. A replaced process that learns of it has stopped. */
+    private boolean canSend(int sender, int receiver) {
+        boolean isSenderInformed = state.members[sender].knowsReplacement;
+        boolean isAccepted = receiver == state.nameCount
+                ? !isSenderInformed
+                : isSenderInformed || !state.members[receiver].knowsReplacement;
+        return state.getNameIndex(sender) != state.getNameIndex(receiver) && (isAccepted || !rules.checksGenerations());
+    }
+
+    private int toNames(int processes) {
+        return (processes & state.configuredMembers) | (processes >> state.nameCount) * state.replacedName;
     }
 
     private Entry getConfiguration(ModelMember member) {
@@ -38,11 +50,14 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
         Entry configuration = getConfiguration(member);
         int supporters = 0;
         for (int voter = 0; voter < state.members.length; voter++) {
-            supporters |= state.members[voter].acceptsCandidate(member) ? 1 << voter : 0;
+            if ((voter == index || canSend(index, voter))
+                    && state.members[voter].acceptsCandidate(member)
+                    && (toNames(1 << voter) & (configuration.voters() | configuration.previousVoters())) != 0) {
+                supporters |= 1 << voter;
+            }
         }
-        supporters &= configuration.voters() | configuration.previousVoters();
         for (int quorum = supporters; quorum != 0; quorum = (quorum - 1) & supporters) {
-            if ((quorum >> index & 1) == 0 || !configuration.isQuorum(quorum)) {
+            if ((quorum >> index & 1) == 0 || !configuration.isQuorum(toNames(quorum))) {
                 continue;
             }
             ModelState next = state.beginStep(Event.ELECTION, index);
@@ -54,7 +69,7 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
             ModelMember candidate = next.editMember(index);
             candidate.term++;
             candidate.setRole(Role.CANDIDATE);
-            candidate.votes = 1 << index;
+            candidate.votes = toNames(1 << index);
             successors.accept(next);
         }
     }
@@ -62,10 +77,12 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
     private void collectVotes(int index) {
         ModelMember candidate = state.members[index];
         for (int voter = 0; voter < state.members.length; voter++) {
-            if (state.members[voter].term < candidate.term && state.members[voter].acceptsCandidate(candidate)) {
+            if (canSend(index, voter)
+                    && state.members[voter].term < candidate.term
+                    && state.members[voter].acceptsCandidate(candidate)) {
                 ModelState next = state.beginStep("VOTE", voter);
                 next.editMember(voter).raiseTerm(candidate.term);
-                next.editMember(index).votes |= 1 << voter;
+                next.editMember(index).votes |= toNames(1 << voter);
                 successors.accept(next);
             }
         }
@@ -90,9 +107,9 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
         if (last.previousVoters() != 0) {
             appendEntry(state.beginStep("END_JOINT_CONFIGURATION", index), index, last.voters(), 0);
         } else if (scenario.allowsEvent(state, Event.MEMBERSHIP_CHANGE)) {
-            for (int other = 0; other < state.members.length; other++) {
+            for (int other = 0; other < state.nameCount; other++) {
                 int voters = last.voters() ^ (1 << other);
-                if (((voters & last.voters()) >> index & 1) != 0
+                if (((voters & last.voters()) >> state.getNameIndex(index) & 1) != 0
                         && (voters < last.voters() || state.members[other].acceptsTerm(leader.term))) {
                     appendEntry(state.beginStep(Event.MEMBERSHIP_CHANGE, other), index, voters, last.voters());
                 }
@@ -138,7 +155,7 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
 
     private void acknowledgeEntries(ModelState next, int leaderIndex, int memberIndex, int entryCount) {
         ModelMember leader = next.editMember(leaderIndex);
-        leader.addAcknowledgement(memberIndex, entryCount);
+        leader.addAcknowledgement(state.getNameIndex(memberIndex), entryCount);
         for (int count = leader.log.getSize(); count > leader.commitCount; count--) {
             if (leader.log.entries().get(count - 1).term() == leader.term
                     && leader.log.getLastEntry().isQuorum(leader.getAcknowledgingMembers(count - 1))) {
@@ -153,7 +170,7 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
 
     /** Otherwise no member records applied entries, so safety is shown without the {@link AppliedHistory}. */
     private void applyEntries(ModelMember member, int count) {
-        if (scenario.diskFaults() == DiskFaults.UNRESTRICTED) {
+        if (scenario.permitsSecondHistory()) {
             member.appliedCount = Math.max(member.appliedCount, count);
         }
     }
@@ -180,7 +197,7 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
     }
 
     private void reportLoss(ModelState next) {
-        if (scenario.diskFaults() != DiskFaults.UNRESTRICTED) {
+        if (!scenario.permitsSecondHistory()) {
             next.violation = RejoinModel.LOST_ENTRY;
         }
     }

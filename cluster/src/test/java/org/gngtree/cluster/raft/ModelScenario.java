@@ -9,7 +9,7 @@ import org.gngtree.cluster.raft.ModelState.Event;
  * The initial state and the bounds of one exploration.
  *
  * @param initialVoterCount the members that are configured and have a leader at first; 0 for a new group of all members
- * @param eventLimits the maximum count of each {@link Event}, by ordinal; at most 1 for forced recoveries
+ * @param eventLimits the maximum count of each {@link Event}, by ordinal, or 0 if absent; at most 2 forced recoveries and 1 replacement
  */
 record ModelScenario(int memberCount, int initialVoterCount, DiskFaults diskFaults, List<Integer> eventLimits) {
     /** Parses the components in their order, separated by spaces. */
@@ -23,7 +23,12 @@ record ModelScenario(int memberCount, int initialVoterCount, DiskFaults diskFaul
     }
 
     boolean allowsEvent(ModelState state, Event event) {
-        return state.getEventCount(event) < eventLimits.get(event.ordinal());
+        return event.ordinal() < eventLimits.size() && state.getEventCount(event) < eventLimits.get(event.ordinal());
+    }
+
+    /** Returns whether a second history can arise, so that only the entries that a member has applied must stay. */
+    boolean permitsSecondHistory() {
+        return diskFaults == DiskFaults.UNRESTRICTED || diskFaults == DiskFaults.OLD_CONFIGURATION;
     }
 
     ModelState createInitialState() {
@@ -47,6 +52,8 @@ record ModelScenario(int memberCount, int initialVoterCount, DiskFaults diskFaul
         /** Any disks but one are erased or damaged at once. The group may stop, but must lose no committed entry. */
         DETECTABLE,
         /** Any disk is empty, damaged or an old copy at any time. No member may replace an entry that it has applied. */
-        UNRESTRICTED
+        UNRESTRICTED,
+        /** Once all members vote, the first gets back its initial disk and cluster.json. The others must not stop. */
+        OLD_CONFIGURATION
     }
 }

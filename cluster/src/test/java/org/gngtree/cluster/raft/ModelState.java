@@ -9,7 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A global state of {@link RejoinModel}. It is modified only by the step that creates it. */
 final class ModelState {
-    final ModelMember[] members;
+    /** One process per name, and at the end the replaced one, if there is one. */
+    ModelMember[] members;
+
+    final int nameCount;
+    /** The name of the replaced process, as a bit mask. */
+    int replacedName;
+    /** The epoch of the first forced recovery, or 0. No rule can read this field. */
+    long firstRecoveryEpoch;
     /** The members in cluster.json, as a bit mask. */
     int configuredMembers;
     /** The committed entries of the latest epoch that has any. No rule can read this field. */
@@ -22,11 +29,12 @@ final class ModelState {
     private final @Nullable Step lastStep;
 
     ModelState(int memberCount) {
-        this(new ModelMember[memberCount], new byte[Event.values().length], null);
+        this(new ModelMember[memberCount], memberCount, new byte[Event.values().length], null);
         Arrays.setAll(members, _ -> new ModelMember());
     }
 
-    private ModelState(ModelMember[] members, byte[] eventCounts, @Nullable Step lastStep) {
+    private ModelState(ModelMember[] members, int nameCount, byte[] eventCounts, @Nullable Step lastStep) {
+        this.nameCount = nameCount;
         this.members = members;
         this.eventCounts = eventCounts;
         this.lastStep = lastStep;
@@ -34,9 +42,12 @@ final class ModelState {
 
     /** Returns a successor, which shares its members with this state until {@link #editMember} copies them. */
     ModelState beginStep(String action, int memberIndex) {
-        ModelState next = new ModelState(members.clone(), eventCounts.clone(), new Step(action, memberIndex, lastStep));
+        ModelState next = new ModelState(
+                members.clone(), nameCount, eventCounts.clone(), new Step(action, memberIndex, lastStep));
         next.configuredMembers = configuredMembers;
         next.committedLog = committedLog;
+        next.replacedName = replacedName;
+        next.firstRecoveryEpoch = firstRecoveryEpoch;
         return next;
     }
 
@@ -49,6 +60,11 @@ final class ModelState {
     ModelMember editMember(int index) {
         members[index] = members[index].clone();
         return members[index];
+    }
+
+    /** Returns the index of the name of the process {@code index}. */
+    int getNameIndex(int index) {
+        return index < nameCount ? index : Integer.numberOfTrailingZeros(replacedName);
     }
 
     int getEventCount(Event event) {
@@ -65,9 +81,9 @@ final class ModelState {
 
     /** Encodes the whole state with its members sorted, so that most states which differ only by names have one key. */
     String computeKey() {
-        String[] signatures = new String[members.length];
-        Integer[] order = new Integer[members.length];
-        for (int index = 0; index < members.length; index++) {
+        String[] signatures = new String[nameCount];
+        Integer[] order = new Integer[nameCount];
+        for (int index = 0; index < nameCount; index++) {
             StringBuilder signature = new StringBuilder(64);
             members[index].appendKey(signature, Integer::bitCount);
             signatures[index] = signature.toString();
@@ -86,6 +102,10 @@ final class ModelState {
         for (int index : order) {
             members[index].appendKey(key, renameMembers);
         }
+        if (replacedName != 0) {
+            members[nameCount].appendKey(key.append((char) renameMembers.applyAsInt(replacedName)), renameMembers);
+        }
+        key.append((char) firstRecoveryEpoch);
         for (byte count : eventCounts) {
             key.append((char) count);
         }
@@ -100,7 +120,8 @@ final class ModelState {
         RESTART,
         DISK_FAULT,
         MEMBERSHIP_CHANGE,
-        FORCED_RECOVERY
+        FORCED_RECOVERY,
+        REPLACEMENT
     }
 
     private record Step(

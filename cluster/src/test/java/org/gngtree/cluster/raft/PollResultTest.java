@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
@@ -41,21 +42,38 @@ class PollResultTest {
     @Test
     void changeToSoleVoterRequiresAllConfiguredMembers() {
         MemberState state = new MemberState(
-                1, new LogPosition(1, 5), List.of("a"), List.of("a", "b"), Integrity.UNVERIFIED, List.of(), List.of());
+                1,
+                new LogPosition(1, 5),
+                List.of("a"),
+                List.of("a", "b"),
+                Integrity.UNVERIFIED,
+                List.of(),
+                List.of(),
+                Set.of(),
+                false);
 
-        assertThat(new PollResult(Map.of("a", state, "b", state), THREE)
+        assertThat(new PollResult("a", Map.of("a", state, "b", state), THREE)
                         .findObstacle()
                         .orElseThrow())
                 .contains("[c]", "--force-recovery");
-        assertThat(new PollResult(Map.of("a", state, "b", state, "c", state), THREE).findObstacle())
+        assertThat(new PollResult("a", Map.of("a", state, "b", state, "c", state), THREE).findObstacle())
                 .isEmpty();
     }
 
     @Test
     void termOfLaterEpochRequiresLogOfThatEpoch() {
         MemberState state = new MemberState(
-                1, new LogPosition(1, 5), List.of("a", "b"), List.of(), Integrity.UNVERIFIED, List.of(), List.of());
-        PollResult poll = new PollResult(Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
+                1,
+                new LogPosition(1, 5),
+                List.of("a", "b"),
+                List.of(),
+                Integrity.UNVERIFIED,
+                List.of(),
+                List.of(),
+                Set.of(),
+                false);
+        PollResult poll =
+                new PollResult("a", Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
 
         assertThat(poll.findObstacle().orElseThrow()).contains("latest forced recovery");
     }
@@ -74,7 +92,9 @@ class PollResultTest {
                                 previousVoters,
                                 Integrity.VERIFIED,
                                 List.of(),
-                                List.of())));
+                                List.of(),
+                                Set.of(),
+                                false)));
         withoutLog
                 .chars()
                 .forEach(name -> states.put(
@@ -86,7 +106,9 @@ class PollResultTest {
                                 List.of(),
                                 Integrity.UNVERIFIED,
                                 List.of(),
-                                List.of())));
-        return new PollResult(states, FIVE).isSufficient();
+                                List.of(),
+                                Set.of(),
+                                false)));
+        return new PollResult("a", states, FIVE).isSufficient();
     }
 }

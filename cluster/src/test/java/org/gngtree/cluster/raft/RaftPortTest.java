@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +13,10 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,6 +53,37 @@ class RaftPortTest {
             group.healLinks();
             group.setCredentials(index -> trusted);
             group.startGroup(10);
+        }
+    }
+
+    /** Ratis' own client sends what a coordinator of release 0.3.0 or older does. */
+    @Test
+    void candidateOfAnotherReleaseGetsNoVote() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3);
+                RatisMember candidate = group.startUnsupervisedMember(0);
+                RatisMember voter = group.startUnsupervisedMember(1)) {
+            voter.getGate().setOpen(true);
+            RaftRpcRequestProto header = RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(candidate.getDivision().getId().toByteString())
+                    .setReplyId(voter.getDivision().getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                            voter.getDivision().getMemberId().getGroupId()))
+                    .build();
+            GatedRpc rpc = GatedRpc.fromDivision(candidate.getDivision());
+
+            for (RaftRpcRequestProto oldHeader :
+                    List.of(header, new SenderStamp("0.0.1", Map.of()).addToHeader(header))) {
+                RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                        .setServerRequest(oldHeader)
+                        .setCandidateTerm(7)
+                        .build();
+                LoopbackGroup.waitUntil("the voter replies", () -> {
+                    Throwable refusal = catchThrowable(() -> rpc.getSender().requestVote(request));
+                    assertThat(refusal).isNotNull();
+                    return refusal.toString().contains("runs a release that is incompatible");
+                });
+            }
+            assertThat(voter.getState().term()).isLessThan(7);
         }
     }
 

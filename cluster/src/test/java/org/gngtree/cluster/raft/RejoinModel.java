@@ -2,7 +2,6 @@ package org.gngtree.cluster.raft;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +9,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.raft.ModelMember.Role;
+import org.gngtree.cluster.raft.ModelScenario.DiskFaults;
 import org.gngtree.cluster.raft.ModelState.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 record RejoinModel(ModelScenario scenario, RejoinRules rules) {
     static final String LOST_ENTRY = "a leader lacks a committed entry of its epoch";
     static final String REPLACED_ENTRY = "a member replaced an entry that it had applied";
-    static final String NEEDLESS_STOP = "a poll of all members is insufficient although no disk has failed";
+    static final String NEEDLESS_STOP = "a poll of all members is insufficient although the intact ones could continue";
+    static final String DISCARDED_RECOVERY =
+            "a member discarded the log of a forced recovery for that of an earlier one";
 
     /** Stops at the first violation, whose trace is then a shortest one. */
     Result exploreStates() {
@@ -44,7 +47,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
     private List<ModelState> listSuccessors(ModelState state) {
         List<ModelState> successors = new ArrayList<>();
         for (int index = 0; index < state.members.length; index++) {
-            if ((state.configuredMembers >> index & 1) == 0) {
+            if ((state.configuredMembers >> state.getNameIndex(index) & 1) == 0) {
                 ModelState next = state.beginStep("CONFIGURE", index);
                 next.configuredMembers |= 1 << index;
                 successors.add(next);
@@ -59,30 +62,62 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         return successors;
     }
 
-    /** The counterpart of {@link PeerPoller#pollMembers}. */
+    /** A poll reaches each subset of the names, and for the replaced name either of its processes. */
     private void addPolls(ModelState state, int index, Consumer<ModelState> successors) {
-        List<MemberState> memberStates =
-                Arrays.stream(state.members).map(ModelMember::toMemberState).toList();
-        List<String> configuredNames = ModelMember.listNames(state.configuredMembers);
-        long minTerm = state.members[index].fenceTerm;
         for (int subset = state.configuredMembers; subset != 0; subset = (subset - 1) & state.configuredMembers) {
-            if ((subset >> index & 1) == 0) {
-                continue;
-            }
-            ModelState next = state.beginStep(state.members[index].isStarted() ? "REPEAT_POLL" : "POLL", index);
-            Map<String, MemberState> replies = new HashMap<>();
-            for (int peer = 0; peer < state.members.length; peer++) {
-                if ((subset >> peer & 1) != 0) {
-                    next.editMember(peer).raiseTerm(minTerm);
-                    if (peer == index || next.members[peer].term >= minTerm) {
-                        replies.put(
-                                Integer.toString(peer), memberStates.get(peer).withTerm(next.members[peer].term));
-                    }
+            int replacedSubset =
+                    (subset & state.replacedName) == 0 ? 0 : subset ^ state.replacedName | 1 << state.nameCount;
+            for (int processes : List.of(subset, replacedSubset)) {
+                if ((processes >> index & 1) != 0) {
+                    pollProcesses(state, index, processes, successors);
                 }
             }
-            next.members[index].fenceTerm = 0;
-            evaluatePoll(next, index, new PollResult(replies, configuredNames), minTerm != 0, successors);
         }
+    }
+
+    /** The counterpart of {@link PeerPoller#pollMembers}. */
+    private void pollProcesses(ModelState state, int index, int processes, Consumer<ModelState> successors) {
+        int[] peers = IntStream.range(0, state.members.length)
+                .filter(peer -> (processes >> peer & 1) != 0)
+                .toArray();
+        boolean learnsReplacement = IntStream.of(peers).anyMatch(peer -> state.members[peer].knowsReplacement);
+        if (learnsReplacement && processes >> state.nameCount != 0 && rules.checksGenerations()) {
+            return;
+        }
+        ModelState next = state.beginStep(state.members[index].isStarted() ? "REPEAT_POLL" : "POLL", index);
+        ModelMember member = next.editMember(index);
+        long minTerm = member.fenceTerm;
+        Map<String, MemberState> replies = new HashMap<>();
+        for (int peer : peers) {
+            ModelMember replier = peer == index ? member : next.editMember(peer);
+            replier.raiseTerm(minTerm);
+            replier.knowsReplacement |= state.members[index].knowsReplacement;
+            if (peer == index || replier.term >= minTerm) {
+                MemberState reply = replier.toMemberState();
+                replies.put(Integer.toString(state.getNameIndex(peer)), reply);
+                member.knownEpochs =
+                        member.knownEpochs.withEpoch(Epochs.getEpoch(reply.term()), reply.supersededEpochs());
+            }
+        }
+        member.knowsReplacement |= learnsReplacement;
+        member.fenceTerm = 0;
+        List<String> configuredNames =
+                ModelMember.listNames(member.hasOldConfiguration ? 1 << index : state.configuredMembers);
+        PollResult poll = rules.createPoll(Integer.toString(state.getNameIndex(index)), replies, configuredNames);
+        evaluatePoll(next, index, poll, minTerm != 0, successors);
+    }
+
+    /** After a second forced recovery, or while the first has had no leader, a member must wait. */
+    private boolean isStopNeedless(ModelState state, int index, PollResult poll) {
+        if (poll.states().size() < Integer.bitCount(state.configuredMembers)) {
+            return false;
+        }
+        if (scenario.diskFaults() == DiskFaults.OLD_CONFIGURATION) {
+            return !state.members[index].hasOldConfiguration;
+        }
+        return state.getEventCount(Event.DISK_FAULT) + state.getEventCount(Event.REPLACEMENT) == 0
+                && state.getEventCount(Event.FORCED_RECOVERY) < 2
+                && !poll.getBestState().hasUnusedRecovery();
     }
 
     /** The counterpart of {@link MemberStarter}. */
@@ -90,19 +125,24 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             ModelState next, int index, PollResult poll, boolean fenced, Consumer<ModelState> successors) {
         ModelMember member = next.members[index];
         if (!rules.isSufficient(poll)) {
-            if (poll.states().size() == poll.configuredNames().size()
-                    && next.getEventCount(Event.DISK_FAULT) == 0
-                    && Arrays.stream(next.members).noneMatch(other -> other.stale)) {
+            if (isStopNeedless(next, index, poll)) {
                 next.violation = NEEDLESS_STOP;
             }
-            if (fenced || next.violation != null) {
+            // Any other insufficient poll changes no state.
+            if (fenced || next.violation != null || next.firstRecoveryEpoch != 0 || next.replacedName != 0) {
                 successors.accept(next);
             }
             return;
         }
         long fenceTerm = fenced ? 0 : rules.getFenceTerm(poll, member.isStarted());
         if (fenceTerm == 0) {
-            adoptPoll(member, Integer.toString(index), poll);
+            long logEpoch = Epochs.getEpoch(member.log.getLastEntry().term());
+            adoptPoll(member, poll.localName(), poll);
+            if (logEpoch != 0
+                    && logEpoch != next.firstRecoveryEpoch
+                    && Epochs.getEpoch(member.term) == next.firstRecoveryEpoch) {
+                next.violation = DISCARDED_RECOVERY;
+            }
             successors.accept(next);
         } else if (scenario.allowsEvent(next, Event.FENCE)) {
             ModelState fencing = next.beginStep(Event.FENCE, index);

@@ -1,12 +1,28 @@
 package org.gngtree.cluster.raft;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The decisions that {@link RejoinModel} delegates. */
 enum RejoinRules {
     /** Calls the production code. */
     CURRENT,
+    /** Release 0.3.0 let the higher epoch win, stopped both sides of every conflict, and knew a voter only by its name. */
+    RELEASE_0_3_0 {
+        @Override
+        PollResult createPoll(String name, Map<String, MemberState> replies, List<String> configuredNames) {
+            Set<Long> allEpochs = Set.of(1L, 2L, 3L, 4L, 5L);
+            replies.replaceAll((_, state) -> state.withSupersededEpochs(allEpochs));
+            return new PollResult(name, replies, configuredNames);
+        }
+
+        @Override
+        boolean checksGenerations() {
+            return false;
+        }
+    },
     /** The rules of release 0.1.0, whose known violations show that the model can find such defects. */
     RELEASED {
         @Override
@@ -42,6 +58,14 @@ enum RejoinRules {
             return replies.size() >= Math.min(voters.size(), voters.size() / 2 + 1 + Math.max(1, emptyCount));
         }
     };
+
+    PollResult createPoll(String name, Map<String, MemberState> replies, List<String> configuredNames) {
+        return PollResult.fromReplies(name, replies, configuredNames);
+    }
+
+    boolean checksGenerations() {
+        return true;
+    }
 
     boolean isSufficient(PollResult poll) {
         return poll.isSufficient();

@@ -168,7 +168,11 @@ class StaleQuorumTest {
             group.startGroup(5);
             group.stopMembers(0);
             RatisLog.forceRecovery(group.createOptions(0));
+            group.isolateMember(0);
             group.startMembers(0);
+            LoopbackGroup.waitUntil(
+                    "member 0 leads", () -> group.getLog(0).getLeaderTerm().isPresent());
+            group.healLinks();
             LoopbackGroup.waitUntil(
                     "the superseded members stop",
                     () -> IntStream.of(group.listOthers(0)).allMatch(group::hasFailed));
@@ -204,25 +208,91 @@ class StaleQuorumTest {
     void crashDuringFirstElectionRequiresNoForcedRecovery() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.retainRaftLinks((source, destination) -> false);
-            group.startMembers(0, 1, 2);
-            IntStream.range(0, 3).forEach(group::awaitOpenPort);
-            group.stopMembers(0, 1, 2);
-            RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
-            group.createOptions(0)
-                    .members()
-                    .forEach(member -> configuration.addPeers(
-                            RatisSettings.createPeer(member).getRaftPeerProto()));
-            MemberStorage.openStorage(group.createOptions(0), false);
-            SegmentFile.writeFile(
-                    group.getLayout(0).getLogDirectory(),
-                    LogEntryProto.newBuilder()
-                            .setTerm(1)
-                            .setConfigurationEntry(configuration)
-                            .build());
+            writeFirstEntryOfNewGroup(group);
             group.healLinks();
 
             group.startGroup(1);
         }
+    }
+
+    /** The first leader stops before it has sent its entry, and the others keep running with empty logs. */
+    @Test
+    void runningMembersOfNewGroupDoNotCountAsErased() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.retainRaftLinks((source, destination) -> false);
+            writeFirstEntryOfNewGroup(group);
+            group.startMembers(0, 1, 2);
+            IntStream.range(0, 3).forEach(group::awaitOpenPort);
+            LoopbackGroup.waitUntil(
+                    "the members have adopted term 1",
+                    () -> group.pollMember(1).term() > 0 && group.pollMember(2).term() > 0);
+            group.stopMembers(0);
+            group.healLinks();
+
+            group.startMembers(0);
+
+            group.awaitConvergence();
+        }
+    }
+
+    /** The restored member cannot be polled until it has committed a command of its own. */
+    @Test
+    void copyOfSoleVoterWithOldOptionsStopsOnlyItself() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            restoreSoleVoterWithOldOptions(group);
+            group.isolateMember(0);
+            group.startMembers(0);
+            LoopbackGroup.waitUntil(
+                    "member 0 leads", () -> group.getLog(0).getLeaderTerm().isPresent());
+            group.getLog(0).awaitReadBarrier().join();
+
+            group.healLinks();
+            LoopbackGroup.waitUntil("member 0 stops", () -> group.hasFailed(0));
+            group.stopMembers(0);
+            group.awaitConvergence();
+
+            group.stopMembers(1);
+            group.startMembers(0, 1);
+            LoopbackGroup.waitUntil("member 1 votes again", group.getLog(1)::isVoting);
+            assertThat(group.getLog(0).isVoting()).isFalse();
+            group.stopMembers(0);
+            group.eraseDisk(0);
+            group.configureMembers(0, 0, 1, 2);
+            group.startMembers(0);
+            group.awaitConvergence();
+        }
+    }
+
+    private static void restoreSoleVoterWithOldOptions(LoopbackGroup group) throws IOException {
+        group.startGroup(5);
+        group.saveDisk(0);
+        group.addMember();
+        group.addMember();
+        group.startMembers(1, 2);
+        group.awaitConvergence();
+        group.stopMembers(0);
+        group.awaitConvergence();
+        group.restoreDisk(0);
+        group.configureMembers(0, 0);
+    }
+
+    /** Needs blocked Raft links. Leaves all members stopped, with bootstrap markers on those that have no entry. */
+    private static void writeFirstEntryOfNewGroup(LoopbackGroup group) throws IOException {
+        group.startMembers(0, 1, 2);
+        IntStream.range(0, 3).forEach(group::awaitOpenPort);
+        group.stopMembers(0, 1, 2);
+        RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
+        group.createOptions(0)
+                .members()
+                .forEach(member ->
+                        configuration.addPeers(RatisSettings.createPeer(member).getRaftPeerProto()));
+        MemberStorage.openStorage(group.createOptions(0), false);
+        SegmentFile.writeFile(
+                group.getLayout(0).getLogDirectory(),
+                LogEntryProto.newBuilder()
+                        .setTerm(1)
+                        .setConfigurationEntry(configuration)
+                        .build());
     }
 
     /** Runs all members but the first from old copies, and returns the ids that the stopped first member has applied. */

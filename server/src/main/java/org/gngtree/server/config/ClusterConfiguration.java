@@ -30,14 +30,18 @@ public record ClusterConfiguration(
         List<NodeConfiguration> nodes) {
     static final int FORMAT_VERSION = 1;
 
+    /** About 285 years, which timers can still count in nanoseconds. */
+    private static final long MAX_DELAY_SECONDS = 9_000_000_000L;
+
     public ClusterConfiguration {
         if (clusterId == null || nodes == null) {
             throw new IllegalArgumentException("cluster_id and nodes are required");
         }
-        if (repairDelaySeconds < 1 || scrubIntervalSeconds < 1) {
+        if (Math.min(repairDelaySeconds, scrubIntervalSeconds) < 1
+                || Math.max(repairDelaySeconds, scrubIntervalSeconds) > MAX_DELAY_SECONDS) {
             throw new IllegalArgumentException(
-                    "repair_delay_seconds (%d) and scrub_interval_seconds (%d) must be at least 1"
-                            .formatted(repairDelaySeconds, scrubIntervalSeconds));
+                    "repair_delay_seconds (%d) and scrub_interval_seconds (%d) must be at least 1 and at most %d"
+                            .formatted(repairDelaySeconds, scrubIntervalSeconds, MAX_DELAY_SECONDS));
         }
         nodes = List.copyOf(nodes);
         validateRoles(nodes);

@@ -2,6 +2,7 @@ package org.gngtree.server.config;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +27,7 @@ public final class ClusterInitializer {
      */
     public static ClusterConfiguration createCluster(
             Path directory, List<NodeAddress> coordinators, List<NodeAddress> workers) throws IOException {
-        List<NodeConfiguration> nodes = appendNodes(List.of(), coordinators, workers);
+        List<NodeConfiguration> nodes = appendNodes(List.of(), coordinators, workers, null);
         if (!nodes.stream().allMatch(node -> NodeAddress.isLoopbackHost(node.host()))) {
             return createSecureCluster(directory, coordinators, workers);
         }
@@ -44,7 +45,7 @@ public final class ClusterInitializer {
                 List.of(SecurityConfiguration.hashToken(adminToken)),
                 List.of(SecurityConfiguration.hashToken(queryToken)));
         ClusterConfiguration configuration =
-                createConfiguration(directory, security, appendNodes(List.of(), coordinators, workers));
+                createConfiguration(directory, security, appendNodes(List.of(), coordinators, workers, null));
         var files = new ConfigurationDirectory(directory);
         PrivateFiles.writeText(files.getAdminTokenFile(), adminToken + "\n");
         PrivateFiles.writeText(files.getQueryTokenFile(), queryToken + "\n");
@@ -56,21 +57,28 @@ public final class ClusterInitializer {
     public static ClusterConfiguration addNodes(
             Path directory, List<NodeAddress> coordinators, List<NodeAddress> workers) throws IOException {
         ClusterConfiguration current = ClusterConfiguration.read(directory);
-        List<NodeConfiguration> nodes = appendNodes(current.nodes(), coordinators, workers);
+        List<NodeConfiguration> nodes = appendNodes(current.nodes(), coordinators, workers, selectGeneration(current));
         return saveWithCredentials(
                 directory,
                 current.withNodes(nodes),
                 nodes.subList(current.nodes().size(), nodes.size()));
     }
 
-    /** Gives the node {@code name} another address and new credentials, for its replacement by another machine. */
+    /**
+     * Gives the node {@code name} another address, a higher generation and new credentials, for its replacement by
+     * another machine. If {@code address} has no zone, the node keeps its zone, unless that was only its host.
+     */
     public static ClusterConfiguration replaceNode(Path directory, String name, NodeAddress address)
             throws IOException {
         ClusterConfiguration current = ClusterConfiguration.read(directory);
         NodeConfiguration replaced = current.getNode(name);
         List<NodeConfiguration> nodes = new ArrayList<>(current.nodes());
         nodes.remove(replaced);
-        NodeConfiguration replacement = createNode(name, replaced.role(), address, nodes);
+        NodeAddress zonedAddress = address.zone() == null && !replaced.zone().equals(replaced.host())
+                ? new NodeAddress(address.host(), address.port(), replaced.zone())
+                : address;
+        NodeConfiguration replacement =
+                createNode(name, replaced.role(), zonedAddress, nodes, selectGeneration(current));
         nodes.add(current.nodes().indexOf(replaced), replacement);
         return saveWithCredentials(directory, current.withNodes(nodes), List.of(replacement));
     }
@@ -115,14 +123,24 @@ public final class ClusterInitializer {
         return configuration;
     }
 
+    /** The time also exceeds the generations that the file lacks, because it is outdated or their nodes were deleted. */
+    private static long selectGeneration(ClusterConfiguration configuration) {
+        return configuration.nodes().stream()
+                .mapToLong(node -> node.resolveGeneration() + 1)
+                .reduce(Instant.now().getEpochSecond(), Math::max);
+    }
+
     private static List<NodeConfiguration> appendNodes(
-            List<NodeConfiguration> existing, List<NodeAddress> coordinators, List<NodeAddress> workers) {
+            List<NodeConfiguration> existing,
+            List<NodeAddress> coordinators,
+            List<NodeAddress> workers,
+            @Nullable Long generation) {
         List<NodeConfiguration> nodes = new ArrayList<>(existing);
         for (NodeRole role : NodeRole.values()) {
             String prefix = role.name().toLowerCase(Locale.ROOT) + "-";
             int number = findNextNumber(existing, prefix);
             for (NodeAddress address : role == NodeRole.COORDINATOR ? coordinators : workers) {
-                nodes.add(createNode(prefix + number++, role, address, nodes));
+                nodes.add(createNode(prefix + number++, role, address, nodes, generation));
             }
         }
         return nodes;
@@ -139,10 +157,15 @@ public final class ClusterInitializer {
     }
 
     private static NodeConfiguration createNode(
-            String name, NodeRole role, NodeAddress address, List<NodeConfiguration> otherNodes) {
+            String name,
+            NodeRole role,
+            NodeAddress address,
+            List<NodeConfiguration> otherNodes,
+            @Nullable Long generation) {
         String host = address.host();
         int port = address.port() != null ? address.port() : findUnusedPort(host, otherNodes);
-        return new NodeConfiguration(name, role, Objects.requireNonNullElse(address.zone(), host), host, port);
+        return new NodeConfiguration(
+                name, role, Objects.requireNonNullElse(address.zone(), host), host, port, generation);
     }
 
     private static int findUnusedPort(String host, List<NodeConfiguration> nodes) {

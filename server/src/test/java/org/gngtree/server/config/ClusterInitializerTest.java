@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SignatureException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gngtree.cluster.system.PemFiles;
@@ -26,6 +27,11 @@ class ClusterInitializerTest {
 
     private static List<NodeAddress> parseAddresses(String... addresses) {
         return Stream.of(addresses).map(NodeAddress::parse).toList();
+    }
+
+    private NodeConfiguration replaceNode(String name, String address) throws IOException {
+        ClusterInitializer.replaceNode(directory, name, NodeAddress.parse(address));
+        return ClusterConfiguration.read(directory).getNode(name);
     }
 
     private ClusterConfiguration createMultiMachineCluster() throws IOException {
@@ -89,6 +95,33 @@ class ClusterInitializerTest {
                 .hasContent(existingKey);
         assertCertifiesHost("worker-3", "b.test");
         assertCertifiesHost("coordinator-0", "c.test");
+    }
+
+    @Test
+    void replacementKeepsAnExplicitZoneAndGetsHigherGeneration() throws IOException {
+        ClusterInitializer.createCluster(directory, parseAddresses("a.test@east"), parseAddresses("b.test"));
+
+        NodeConfiguration first = replaceNode("coordinator-0", "c.test");
+        NodeConfiguration second = replaceNode("coordinator-0", "d.test@west");
+
+        assertThat(first.zone()).isEqualTo("east");
+        assertThat(second.zone()).isEqualTo("west");
+        assertThat(replaceNode("worker-0", "e.test").zone()).isEqualTo("e.test");
+        assertThat(first.resolveGeneration()).isPositive().isLessThan(second.resolveGeneration());
+    }
+
+    @Test
+    void refusesDelaysThatTimersCannotCount() throws IOException {
+        ClusterConfiguration created = createMultiMachineCluster();
+        Duration longest = Duration.ofSeconds(9_000_000_000L);
+        Duration tooLong = Duration.ofSeconds(9_999_999_999L);
+
+        assertThat(created.withMaintenance(longest, longest).repairDelaySeconds())
+                .isEqualTo(longest.toSeconds());
+        assertThatThrownBy(() -> created.withMaintenance(tooLong, longest))
+                .hasMessageContaining("repair_delay_seconds (9999999999)");
+        assertThatThrownBy(() -> created.withMaintenance(longest, tooLong))
+                .hasMessageContaining("scrub_interval_seconds (9999999999)");
     }
 
     @Test

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -36,6 +38,7 @@ public final class LogGroup {
     private final List<Entry> uncommittedEntries = new ArrayList<>();
     private final Map<Integer, byte[]> results = new HashMap<>();
     private final NavigableMap<Integer, byte[]> snapshots = new TreeMap<>();
+    private final Set<Long> supersededEpochs = new TreeSet<>();
     private @Nullable LogMember leader;
     private long term;
     private long electionTimeNanos;
@@ -94,8 +97,18 @@ public final class LogGroup {
 
     /** Starts the next epoch, as a forced recovery of the stopped members does. */
     public void forceRecovery() {
+        supersededEpochs.add(term / ReplicatedLog.TERMS_PER_EPOCH);
+        forceUnrelatedRecovery();
+    }
+
+    /** Starts the next epoch, as a forced recovery of a member that knows nothing of the current one does. */
+    public void forceUnrelatedRecovery() {
         leader = null;
         term += ReplicatedLog.TERMS_PER_EPOCH;
+    }
+
+    Set<Long> getSupersededEpochs() {
+        return new TreeSet<>(supersededEpochs);
     }
 
     void addMember(LogMember member) {

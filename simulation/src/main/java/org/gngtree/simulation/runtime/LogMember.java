@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.membership.Peers;
 import org.gngtree.cluster.runtime.ReplicatedLog;
@@ -46,6 +47,11 @@ final class LogMember implements ReplicatedLog {
     @Override
     public OptionalLong getLeaderTerm() {
         return leaderTerm;
+    }
+
+    @Override
+    public Set<Long> getSupersededEpochs() {
+        return group.getSupersededEpochs();
     }
 
     @Override

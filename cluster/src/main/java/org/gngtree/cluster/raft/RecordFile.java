@@ -1,0 +1,42 @@
+package org.gngtree.cluster.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.gngtree.core.io.DurableFiles;
+import org.slf4j.LoggerFactory;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/** A file with the big-endian CRC32C of a CBOR value, followed by that value. Polls restore a value that is lost. */
+record RecordFile<T>(Path file, Class<T> type) {
+    private static final CBORMapper MAPPER = new CBORMapper();
+
+    /** Returns nothing if the file is missing or damaged. */
+    Optional<T> readValue() throws IOException {
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length <= Integer.BYTES || ByteBuffer.wrap(bytes).getInt() != computeChecksum(bytes)) {
+            LoggerFactory.getLogger(RecordFile.class).warn("Ignoring {}, which is corrupt or truncated", file);
+            return Optional.empty();
+        }
+        return Optional.of(MAPPER.readValue(bytes, Integer.BYTES, bytes.length - Integer.BYTES, type));
+    }
+
+    void writeValue(T value) throws IOException {
+        byte[] encoded = MAPPER.writeValueAsBytes(value);
+        ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + encoded.length).put(Integer.BYTES, encoded);
+        DurableFiles.writeFile(
+                file, content.putInt(computeChecksum(content.array())).array());
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,95 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A recovery is forced on a member that starts only after the others have acknowledged more commands. */
+@Execution(ExecutionMode.CONCURRENT)
+class AbandonedRecoveryTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void laterRecoveryWithLowerEpochStaysInEffect() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            abandonRecoveryOfLastMember(group);
+
+            group.startMembers(2);
+
+            assertOnlyLastMemberStops(group);
+        }
+    }
+
+    @Test
+    void groupThatContinuedWithoutRecoveryStaysInEffect() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(5);
+            group.stopMembers(2);
+            RatisLog.forceRecovery(group.createOptions(2));
+            group.awaitConvergence();
+
+            group.startMembers(2);
+
+            assertOnlyLastMemberStops(group);
+        }
+    }
+
+    /** Member 2 has led alone, so the operator must choose. The second recovery on it is made in view of the other epoch. */
+    @Test
+    void repeatedRecoverySupersedesTheConflictingEpoch() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            abandonRecoveryOfLastMember(group);
+            group.isolateMember(2);
+            group.startMembers(2);
+            LoopbackGroup.waitUntil(
+                    "member 2 leads", () -> group.getLog(2).getLeaderTerm().isPresent());
+            List<Long> retainedIds = group.getStateMachine(2).getIds();
+            group.healLinks();
+            LoopbackGroup.waitUntil("a member stops", () -> group.hasFailed(0) || group.hasFailed(2));
+            assertThat(group.hasFailed(2)).isTrue();
+            group.stopMembers(2);
+            group.awaitConvergence();
+
+            group.stopMembers(0, 1);
+            RatisLog.forceRecovery(group.createOptions(2));
+            group.acceptLoss(retainedIds);
+
+            group.startMembers(2);
+            group.awaitConvergence();
+            group.startMembers(0, 1);
+            group.awaitConvergence();
+        }
+    }
+
+    private static void abandonRecoveryOfLastMember(LoopbackGroup group) throws IOException {
+        group.startGroup(5);
+        group.stopMembers(0, 1, 2);
+        RatisLog.forceRecovery(group.createOptions(2));
+        RatisLog.forceRecovery(group.createOptions(0));
+        group.startMembers(0, 1);
+        group.awaitConvergence();
+    }
+
+    /** The restart of the others leaves member 2 a moment without a leader. */
+    private static void assertOnlyLastMemberStops(LoopbackGroup group) throws IOException {
+        LoopbackGroup.waitUntil(
+                "a member detects the conflict", () -> group.hasFailed(0) || group.hasFailed(1) || group.hasWitness(2));
+        assertThat(List.of(0, 1)).noneMatch(group::hasFailed);
+        group.stopMembers(0, 1);
+        group.startMembers(0, 1);
+        group.commitCommands(1);
+        assertThat(group.getLog(2).isVoting()).isFalse();
+
+        group.stopMembers(2);
+        group.eraseDisk(2);
+        group.startMembers(2);
+        group.awaitConvergence();
+    }
+}
