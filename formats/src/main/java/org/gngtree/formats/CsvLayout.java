@@ -11,13 +11,14 @@ import java.util.stream.IntStream;
  * How a delimited text file is written, as derived from its first records.
  *
  * @param preambleRecordCount the number of title and header records
+ * @param headerIndex the index of the header among them, or -1
  * @param columnNames from the header, or the column numbers from 1; empty for a column that holds no data
  */
 record CsvLayout(
         char separator,
         char decimalMark,
         int preambleRecordCount,
-        boolean hasHeader,
+        int headerIndex,
         List<String> columnNames,
         ColumnSelection columns) {
 
@@ -42,7 +43,10 @@ record CsvLayout(
         int headerIndex = findHeader(location, csvSample, options);
         int dataIndex = Math.max(headerIndex + 1, valuesIndex);
         if (dataIndex == sample.size()) {
-            if (sample.size() <= 1 || headerIndex >= 0) {
+            if (csvSample.hasInvalidQuotes()) {
+                throw new InvalidVectorFileException(location, 0, CsvRecords.INVALID_QUOTES);
+            }
+            if (csvSample.isWholeFile() && (sample.size() <= 1 || headerIndex >= 0)) {
                 return Optional.empty();
             }
             throw new InvalidVectorFileException(
@@ -74,6 +78,14 @@ record CsvLayout(
                 names,
                 index -> index < firstRow.size() && firstRow.get(index).startsWith("["),
                 headerIndex >= 0 ? options : options.withColumnOrder(List.of()));
+        List<List<String>> rows = sample.subList(dataIndex, sample.size()).stream()
+                .filter(fields -> !CsvRecords.isComment(fields, separator))
+                .toList();
+        SeparatorCheck.checkRows(
+                location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
+        if (headerIndex < 0 && options.hasHeader() == null) {
+            NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
+        }
         List<String> numbers = sample.stream()
                 .skip(dataIndex)
                 .flatMap(fields -> Arrays.stream(columns.vectorIndexes())
@@ -82,7 +94,11 @@ record CsvLayout(
                 .filter(DecimalNumbers::isNumber)
                 .toList();
         return Optional.of(new CsvLayout(
-                separator, detectDecimalMark(location, numbers, options), dataIndex, headerIndex >= 0, names, columns));
+                separator, detectDecimalMark(location, numbers, options), dataIndex, headerIndex, names, columns));
+    }
+
+    boolean hasHeader() {
+        return headerIndex >= 0;
     }
 
     /** Refuses two columns of integers if anything suggests one column with decimal commas. */

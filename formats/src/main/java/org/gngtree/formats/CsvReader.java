@@ -18,11 +18,14 @@ final class CsvReader extends RecordReader {
 
     private final CsvLayout layout;
     private final CsvRecords records;
+    private final SkippedLineCheck skippedLineCheck;
+    private final TruncationCheck truncationCheck;
     private final boolean checksQuotedLines;
 
     private final BitSet vectorColumns = new BitSet();
 
     private List<String> lastFields = List.of();
+    private boolean endsWithTextColumn;
     private long recordCount;
 
     private CsvReader(InputFile input, CsvLayout layout, ReadOptions options) throws IOException {
@@ -31,7 +34,10 @@ final class CsvReader extends RecordReader {
         setColumns(layout.columns());
         checksQuotedLines = options.hasQuotes() == null;
         Arrays.stream(layout.columns().vectorIndexes()).forEach(vectorColumns::set);
-        records = new CsvRecords(TextInput.openStream(input), layout.separator(), options);
+        truncationCheck = new TruncationCheck(location, layout);
+        records =
+                new CsvRecords(truncationCheck.observeStream(TextInput.openStream(input)), layout.separator(), options);
+        skippedLineCheck = new SkippedLineCheck(location, layout, records);
     }
 
     static RowReader open(InputFile input, ReadOptions options) throws IOException {
@@ -63,6 +69,10 @@ final class CsvReader extends RecordReader {
         if (fields.size() > columnCount || Arrays.stream(vectorIndexes).anyMatch(index -> index >= fields.size())) {
             throw createRowError("has " + fields.size() + " fields, but the file has " + columnCount
                     + " columns: the row has another dimension, is truncated or is not data");
+        }
+        if (layout.separator() == ' ' && fields.size() < columnCount && !lacksOnlyLastFields(fields)) {
+            throw createRowError("has " + fields.size() + " fields, but the file has " + columnCount
+                    + " columns, and spaces do not show which value is missing");
         }
         for (int index : vectorIndexes) {
             String field = CsvRecords.stripField(fields.get(index));
@@ -105,14 +115,24 @@ final class CsvReader extends RecordReader {
     private List<String> readFields() throws IOException {
         try {
             for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
-                boolean isPreamble = recordCount++ < layout.preambleRecordCount();
+                long recordIndex = recordCount++;
+                boolean isPreamble = recordIndex < layout.preambleRecordCount();
                 // A row can start with # only if its first column is not a coordinate.
                 boolean isRow =
                         !isPreamble && !(vectorColumns.get(0) && CsvRecords.isComment(fields, layout.separator()));
                 if (checksQuotedLines && hasLineBreak(fields, isRow)) {
                     checkQuotedLines(fields, isRow ? 1 : 0);
                 }
+                if (isPreamble) {
+                    skippedLineCheck.checkPreamble(recordIndex, fields);
+                } else {
+                    skippedLineCheck.checkBlankLines(isRow, getRowNumber());
+                }
                 if (isRow) {
+                    truncationCheck.addRow(fields, records.getWrittenFields().size());
+                    endsWithTextColumn |= fields.size() == layout.columnNames().size()
+                            && getRowNumber() == 0
+                            && !DecimalNumbers.isValue(fields.getLast());
                     lastFields = fields;
                     return fields;
                 }
@@ -126,7 +146,19 @@ final class CsvReader extends RecordReader {
                     location, getRowNumber(), CsvRecords.INVALID_QUOTES + ": " + cause.getMessage());
         }
         checkLastRow();
+        truncationCheck.checkLastRow();
         return List.of();
+    }
+
+    /**
+     * Returns whether the {@code fields} of a short, space-separated row are known to be in their columns: single spaces
+     * separate them, and either trailing spaces stand for the others, or only the text of the last column is absent.
+     */
+    private boolean lacksOnlyLastFields(List<String> fields) {
+        List<String> writtenFields = records.getWrittenFields();
+        int columnCount = layout.columnNames().size();
+        return writtenFields.subList(0, fields.size()).equals(fields)
+                && (writtenFields.size() == columnCount || (endsWithTextColumn && fields.size() == columnCount - 1));
     }
 
     /** Skips the coordinates of a row, in which a line break makes an invalid number. */

@@ -3,12 +3,16 @@ package org.gngtree.formats;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /** The records of delimited text that have at least one non-blank field. */
 final class CsvRecords implements Closeable {
@@ -21,11 +25,22 @@ final class CsvRecords implements Closeable {
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
     private final char separator;
+    private final Map<Integer, Long> blankLinesByFieldCount = new HashMap<>();
+    private List<String> writtenFields = List.of();
+    private boolean isLastFieldQuoted;
     private long lineNumber;
 
     CsvRecords(InputStream input, char separator, ReadOptions options) {
         this.separator = separator;
+        FieldModifier quoteObserver = new FieldModifier() {
+            @Override
+            public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
+                isLastFieldQuoted = isQuoted;
+                return field;
+            }
+        };
         reader = CsvReader.builder()
+                .skipEmptyLines(false)
                 .fieldSeparator(separator)
                 .quoteCharacter(Boolean.FALSE.equals(options.hasQuotes()) ? NO_QUOTE : '"')
                 .detectBomHeader(true)
@@ -33,7 +48,7 @@ final class CsvRecords implements Closeable {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 .trimWhitespacesAroundQuotes(separator != ' ' && separator != '\t')
-                .ofCsvRecord(input);
+                .build(CsvRecordHandler.of(handler -> handler.fieldModifier(quoteObserver)), input);
         records = reader.iterator();
     }
 
@@ -66,14 +81,14 @@ final class CsvRecords implements Closeable {
      * @throws CsvParseException if the quoting is invalid
      */
     List<String> readRecord() {
+        blankLinesByFieldCount.clear();
         while (records.hasNext()) {
             CsvRecord next = records.next();
             lineNumber = next.getStartingLineNumber();
+            writtenFields = next.getFields();
             List<String> fields = separator == ' '
-                    ? next.getFields().stream()
-                            .filter(field -> !field.isEmpty())
-                            .toList()
-                    : next.getFields();
+                    ? writtenFields.stream().filter(field -> !field.isEmpty()).toList()
+                    : writtenFields;
             int fieldCount = fields.size();
             while (fieldCount > 0 && stripField(fields.get(fieldCount - 1)).isEmpty()) {
                 fieldCount--;
@@ -81,8 +96,23 @@ final class CsvRecords implements Closeable {
             if (fieldCount > 0) {
                 return fields.subList(0, fieldCount);
             }
+            blankLinesByFieldCount.putIfAbsent(
+                    writtenFields.size() > 1 || isLastFieldQuoted ? writtenFields.size() : 0, lineNumber);
         }
         return List.of();
+    }
+
+    /** Returns the fields of the last record, including the blank ones. Every space counts as a separator. */
+    List<String> getWrittenFields() {
+        return writtenFields;
+    }
+
+    /**
+     * Returns, by field count, the line of the first blank record that the last {@link #readRecord} skipped. A line without
+     * separators and quotes has 0 fields.
+     */
+    Map<Integer, Long> getSkippedLines() {
+        return blankLinesByFieldCount;
     }
 
     long getLineNumber() {

@@ -10,30 +10,46 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.formats.storage.InputFile;
 
 /**
  * The first records of delimited text, with stripped fields.
  *
  * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
+ * @param isWholeFile whether the file has no further records
  */
-record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQuotes) {
+record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQuotes, boolean isWholeFile) {
     private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[\t;,|\"]");
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final int SAMPLE_RECORD_COUNT = 100;
+    private static final int GROWTH_FACTOR = 8;
+    /** The largest sample has 16 MiB, which is the limit of FastCSV for a field. */
+    private static final int MAX_SCALE = 64;
     /** Makes the number of records with a value the first criterion of the score. */
     private static final int RECORD_SCORE = 1000;
 
-    /** Uses the separator that keeps number lists whole, and then the one that yields the most numbers and the least text. */
+    /** Enlarges the sample until it has a row, which may follow a header of numbers. */
     static CsvSample readSample(InputFile input, ReadOptions options) throws IOException {
-        byte[] prefix;
-        try (InputStream stream = TextInput.openStream(input)) {
-            prefix = stream.readNBytes(SAMPLE_BYTES);
+        for (int scale = 1; ; scale *= GROWTH_FACTOR) {
+            byte[] prefix;
+            try (InputStream stream = TextInput.openStream(input)) {
+                prefix = stream.readNBytes(scale * SAMPLE_BYTES);
+            }
+            CsvSample sample = selectSeparator(input.getLocation(), prefix, scale, options);
+            if (sample.isWholeFile || sample.findFirstValues() + 1 < sample.records.size() || scale == MAX_SCALE) {
+                return sample;
+            }
         }
+    }
+
+    /** Uses the separator that keeps number lists whole, and then the one that yields the most numbers and the least text. */
+    private static CsvSample selectSeparator(String location, byte[] prefix, int scale, ReadOptions options)
+            throws IOException {
         List<CsvSample> candidates = new ArrayList<>();
         for (char separator : SEPARATORS) {
-            CsvSample sample = parseSample(prefix, separator, options);
+            CsvSample sample = parseSample(prefix, scale, separator, options);
             // A comma is both the separator and the decimal mark only if numbers are quoted.
             if (separator != ','
                     || !Boolean.TRUE.equals(options.hasDecimalComma())
@@ -48,7 +64,7 @@ record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQ
         return candidates.stream()
                 .filter(sample -> !sample.hasInvalidQuotes)
                 .findFirst()
-                .orElseThrow(() -> new InvalidVectorFileException(input.getLocation(), 0, CsvRecords.INVALID_QUOTES));
+                .orElseThrow(() -> new InvalidVectorFileException(location, 0, CsvRecords.INVALID_QUOTES));
     }
 
     /** Returns the index of the first record with a value below the leading comments, or the number of records. */
@@ -81,6 +97,8 @@ record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQ
                 .flatMap(List::stream)
                 .flatMap(ANY_SEPARATOR::splitAsStream)
                 .map(String::strip)
+                .flatMap(name ->
+                        Stream.concat(Stream.of(name, name.replaceFirst("^# +", "")), Stream.of(name.split(" +", -1))))
                 .toList();
     }
 
@@ -126,18 +144,25 @@ record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQ
         return score;
     }
 
-    private static CsvSample parseSample(byte[] prefix, char separator, ReadOptions options) throws IOException {
+    private static CsvSample parseSample(byte[] prefix, int scale, char separator, ReadOptions options)
+            throws IOException {
         List<List<String>> sample = new ArrayList<>();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
-            for (List<String> fields = records.readRecord();
-                    !fields.isEmpty() && sample.size() < SAMPLE_RECORD_COUNT;
-                    fields = records.readRecord()) {
+            for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
+                if (sample.size() == scale * SAMPLE_RECORD_COUNT) {
+                    return new CsvSample(separator, sample, /* hasInvalidQuotes= */ false, /* isWholeFile= */ false);
+                }
                 sample.add(fields.stream().map(CsvRecords::stripField).toList());
             }
         } catch (CsvParseException exception) {
             // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
-            return new CsvSample(separator, sample, true);
+            return new CsvSample(separator, sample, /* hasInvalidQuotes= */ true, /* isWholeFile= */ false);
         }
-        return new CsvSample(separator, sample, false);
+        boolean isWholeFile = prefix.length < scale * SAMPLE_BYTES;
+        if (!isWholeFile && !sample.isEmpty()) {
+            // The prefix may end within this record.
+            sample.removeLast();
+        }
+        return new CsvSample(separator, sample, /* hasInvalidQuotes= */ false, isWholeFile);
     }
 }

@@ -12,6 +12,10 @@ final class DecimalNumbers {
 
     private static final Pattern LIST = Pattern.compile("\\[\\s*([-+.\\d]|np\\.)[^\\[\\]]*]");
 
+    /** These stand for a missing value too, but can also be part of a title, a header or a row of units. */
+    private static final Pattern PLACEHOLDER = Pattern.compile(
+            "(?is)|[-?.\u2013\u2014]|--|\\\\N|<NA>|missing|nil|undefined|\\[\\s*((nan|inf|infinity|none|null|na)\\b.*)?]");
+
     private static final Pattern LIST_SEPARATOR = Pattern.compile("\\s*,\\s*|\\s+");
     private static final Pattern NUMPY_SCALAR = Pattern.compile("np\\.\\w+\\(([^()]*)\\)");
 
@@ -20,6 +24,10 @@ final class DecimalNumbers {
     /** Returns whether {@code text} is a number in any notation, a list of numbers, or the marker of a missing one. */
     static boolean isValue(String text) {
         return isNumber(text) || isList(text) || MISSING_VALUE.matcher(text).matches();
+    }
+
+    static boolean isPlaceholder(String text) {
+        return PLACEHOLDER.matcher(text).matches();
     }
 
     static boolean isList(String text) {
@@ -35,6 +43,12 @@ final class DecimalNumbers {
 
     static boolean isNumber(String text) {
         return NUMBER.matcher(text).matches();
+    }
+
+    /** Returns the number of characters after the decimal mark of {@code number}, including those of an exponent. */
+    static int countFractionCharacters(String number) {
+        int markIndex = Math.max(number.lastIndexOf('.'), number.lastIndexOf(','));
+        return markIndex < 0 ? 0 : number.length() - markIndex - 1;
     }
 
     /** Returns the value of a plain or scientific decimal number, or NaN for any other text. */

@@ -3,6 +3,7 @@ package org.gngtree.formats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoublePredicate;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
@@ -22,6 +23,11 @@ final class IdentifierCheck {
     /** Unix timestamps and dates such as 20240131 are above this. */
     private static final double MIN_TIMESTAMP = 1e7;
 
+    /** The names of keys that can repeat in no order. Beside integer columns, or with fractions, they can be coordinates. */
+    private static final Pattern KEY_NAME = Pattern.compile(
+            "(?i)(sample|specimen|subject|patient|participant|user|customer|item|batch|run|trial|session|group|cluster|category"
+                    + "|serial)([_ .-]?(no|nr|num|number|code)\\.?)?|.*[_ .-](key|idx|label)");
+
     private IdentifierCheck() {}
 
     /** {@code names} has the column of each axis. */
@@ -39,7 +45,8 @@ final class IdentifierCheck {
             boolean isOnlyLeadingInteger = axis == 0 && fractionalCount == columns.size() - 1;
             if (areIntegers(values)
                     && (fractionalCount > 0
-                            ? resemblesIdentifier(values, isOnlyLeadingInteger)
+                            ? KEY_NAME.matcher(names.get(axis)).matches()
+                                    || resemblesIdentifier(values, isOnlyLeadingInteger)
                             : axis == 0 && hasRowIndex(columns))) {
                 String name = names.get(axis);
                 throw new InvalidVectorFileException(

@@ -2,6 +2,7 @@ package org.gngtree.formats;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Refuses an axis whose distinct values collapse when they are rounded to float32, as those of a Unix timestamp do.
@@ -9,7 +10,8 @@ import java.util.Arrays;
  * <p>Any large set of float64 values has some that round to the same float32, so one collision is no evidence. A batch
  * of rows is refused if, on one axis, two integers collide, four values collide across a difference of at least 1, or an
  * eighth of the values collide across a significant difference. Most axes are cleared by their minimum and maximum;
- * the others take one hash table lookup per value.
+ * the others take one hash table lookup per value. An axis of integers is also compared with the {@link LargeIntegers}
+ * of earlier batches.
  */
 final class RoundingCheck {
     private static final int MAX_BATCH_ROW_COUNT = 1024;
@@ -28,7 +30,11 @@ final class RoundingCheck {
     /** A smaller relative difference, as of 0.1 + 0.2 and 0.3, is an error of float64 arithmetic. */
     private static final double FLOAT64_NOISE = 0x1p-46;
 
+    /** float32 represents all smaller integers. */
+    private static final double MIN_COLLIDING_INTEGER = 0x1p24;
+
     private final String location;
+    private final LargeIntegers largeIntegers;
     private final float[] rowValues;
     private final float[] minimums;
     private final float[] maximums;
@@ -36,8 +42,9 @@ final class RoundingCheck {
     /** Open addressing from a float32 value to the first exact value that rounded to it. NaN marks a free slot. */
     private final double[] table = new double[1 << TABLE_BITS];
 
-    RoundingCheck(String location, int dimension) {
+    RoundingCheck(String location, int dimension, LargeIntegers largeIntegers) {
         this.location = location;
+        this.largeIntegers = largeIntegers;
         rowValues = new float[dimension];
         minimums = new float[dimension];
         maximums = new float[dimension];
@@ -78,9 +85,14 @@ final class RoundingCheck {
         Arrays.fill(table, Double.NaN);
         int collisionCount = 0;
         int unitCollisionCount = 0;
+        boolean hasOnlyIntegers =
+                IntStream.range(0, rowCount).allMatch(row -> isExactInteger(batch.getExactValue(row, axis)));
         for (int row = 0; row < rowCount; row++) {
             double value = batch.getExactValue(row, axis);
             double earlier = internValue(value);
+            if (hasOnlyIntegers && earlier == value && Math.abs(value) >= MIN_COLLIDING_INTEGER) {
+                earlier = largeIntegers.internValue(axis, value);
+            }
             double difference = Math.abs(value - earlier);
             if (difference >= 1 || difference > Math.max(minDifference, Math.abs(value) * FLOAT64_NOISE)) {
                 collisionCount++;
@@ -94,7 +106,7 @@ final class RoundingCheck {
                             "has " + formatValue(value) + " on axis " + axis
                                     + " (both count from 0), which float32 cannot distinguish from "
                                     + formatValue(earlier)
-                                    + " in an earlier row; subtract an offset from the axis, or pass"
+                                    + " in an earlier row or file; subtract an offset from the axis, or pass"
                                     + " --allow-rounding to store such values as equal");
                 }
             }

@@ -46,7 +46,7 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
             IdentifierCheck.checkColumns(location, scalarColumns, sample, rowCount);
         }
         if (checksRounding(reader, options)) {
-            new RoundingCheck(location, dimension).checkRows(sample, 0, rowCount);
+            new RoundingCheck(location, dimension, new LargeIntegers()).checkRows(sample, 0, rowCount);
         }
     }
 
@@ -83,6 +83,11 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
 
     /** Opens the file at row 0. */
     public RowCursor openCursor() throws IOException {
+        return openCursor(new LargeIntegers());
+    }
+
+    /** Opens the file at row 0, and checks its rounding against the {@code largeIntegers} of earlier files too. */
+    public RowCursor openCursor(LargeIntegers largeIntegers) throws IOException {
         RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options);
         if (reader.getDimension() != dimension) {
             reader.close();
@@ -91,18 +96,19 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
                     0,
                     "has dimension " + reader.getDimension() + ", but " + dimension + " is expected");
         }
-        return new RowCursor(reader);
+        return new RowCursor(reader, largeIntegers);
     }
 
     /** Reads rows in ascending order and checks every value. Not thread-safe. */
     public final class RowCursor implements Closeable {
         private final RowReader reader;
-        private final RoundingCheck roundingCheck = new RoundingCheck(input.getLocation(), dimension);
+        private final RoundingCheck roundingCheck;
         private final double @Nullable [] exactValues;
         private long nextRow;
 
-        private RowCursor(RowReader reader) {
+        private RowCursor(RowReader reader, LargeIntegers largeIntegers) {
             this.reader = reader;
+            roundingCheck = new RoundingCheck(input.getLocation(), dimension, largeIntegers);
             exactValues = checksRounding(reader, options)
                     ? new double[RoundingCheck.getBatchRowCount(dimension) * dimension]
                     : null;

@@ -96,8 +96,9 @@ public final class VectorFiles implements RowSource {
         long firstId = 0;
         float[] values = new float[0];
         int filledRowCount = 0;
+        LargeIntegers largeIntegers = new LargeIntegers();
         for (VectorFile file : files) {
-            try (VectorFile.RowCursor cursor = file.openCursor()) {
+            try (VectorFile.RowCursor cursor = file.openCursor(largeIntegers)) {
                 long rowNumber = 0;
                 while (rowNumber < file.rowCount()) {
                     int blockRowCount = (int) Math.min(maxBlockRowCount, totalRowCount - firstId);
@@ -158,7 +159,6 @@ public final class VectorFiles implements RowSource {
             String location = file.input().getLocation();
             if (file.dimension() == 0
                     && !file.columnNames().isEmpty()
-                    && !TextInput.isPartitionFile(location)
                     && knownNames.stream().noneMatch(Set.copyOf(file.columnNames())::containsAll)) {
                 throw new InvalidVectorFileException(
                         location,

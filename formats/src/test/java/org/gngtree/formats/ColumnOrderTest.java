@@ -50,6 +50,17 @@ class ColumnOrderTest {
     }
 
     @Test
+    void renamedColumnsThatResembleOtherAxesMustBeListed() throws IOException {
+        assertThatThrownBy(() -> readValues("a.csv", "y_mm,X (mm)\n2,1\n", OPTIONS))
+                .hasMessageContaining("--vector-column");
+        assertThat(readValues("a.csv", "y_mm,x_mm\n2,1\n", selectColumns("x_mm", "y_mm")))
+                .containsExactly(1, 2);
+        assertThat(readValues("a.csv", "x_mm,y_mm\n1,2\n", OPTIONS)).containsExactly(1, 2);
+        assertThat(readValues("a.csv", "v_1,v_2\n1,2\n", OPTIONS.withColumnOrder(List.of("d_0", "d_1"))))
+                .containsExactly(1, 2);
+    }
+
+    @Test
     void refusesConflictingHeadersInOneImport() throws IOException {
         Path first = Files.writeString(directory.resolve("a.csv"), "x,y\n1,2\n");
         for (String header : List.of("Y,X", "y,z")) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key, a timestamp or a row index does not become a coordinate by default, whatever its name. */
 class IdentifierCheckTest {
@@ -30,6 +31,9 @@ class IdentifierCheckTest {
                 Arguments.of("timestamp", "a.csv", "x,y,timestamp\n0.5,0.25,1700000000\n"),
                 Arguments.of("level_0", "a.csv", "x,y,level_0\n0.5,1.5,0\n1,1,1\n3,1,2\n"),
                 Arguments.of("sku", "a.csv", "x,sku,y\n" + joinRows(row -> "0.5," + row * 37 % 101 + ",1.5")),
+                Arguments.of(
+                        "specimen", "a.csv", "specimen,x,y\n" + joinRows(row -> 5000 + row * row % 7 + ",0.5,1.5")),
+                Arguments.of("Batch no", "a.csv", "Batch no,x,y\n" + joinRows(row -> row % 3 + ",0.5,1.5")),
                 Arguments.of("user", "a.csv", "user,x,y\n" + joinRows(row -> row / 10 + ",0.5,1.5")),
                 Arguments.of("1", "a.csv", joinRows(row -> row + ".0,0.5,1.5")),
                 Arguments.of("1", "a.csv", joinRows(row -> row + "," + row * row % 7 + ",5")),
@@ -79,6 +83,14 @@ class IdentifierCheckTest {
                 ReadOptions.DEFAULT.withColumnOrder(names))) {
             assertThat(SampleRows.readValues(file, options)).containsExactly(10, 0.5f, 20, 1.5f);
         }
+    }
+
+    @Test
+    @ExpectedToFail("K7: a key that repeats in no order, under an unknown name, equals a count")
+    void refusesRepeatingKeyWithUnknownName() throws IOException {
+        String text = "donor,x,y\n" + joinRows(row -> row * row % 7 + ",0.5,1.5");
+
+        assertRefusedUntilIgnored(Files.writeString(directory.resolve("a.csv"), text), "donor");
     }
 
     private static void assertRefusedUntilIgnored(Path file, String column) throws IOException {

@@ -7,15 +7,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that collapse in float32 are refused in every format, and values that only lose digits are not. */
 class RoundingCheckTest {
@@ -53,6 +56,7 @@ class RoundingCheckTest {
                 Named.of("shuffled fractional seconds", _ -> 1.7e9 + random.nextDouble(1e6)),
                 Named.of("nanoseconds", row -> 1.7e18 + row * 1000.0),
                 Named.of("small steps", row -> 1 + row * 1e-9),
+                Named.of("distant rows", row -> row < ROW_COUNT - 1 ? 1.7e9 + 128 * row : 1.7e9 + 1),
                 Named.of("only the last rows", row -> row < ROW_COUNT - 2 ? row : 1.7e9 + row));
     }
 
@@ -89,6 +93,25 @@ class RoundingCheckTest {
         }
 
         assertThat(readValues("a.csv", "%s", values)).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesIntegersThatCollideAcrossFiles() throws IOException {
+        Path first = Files.writeString(directory.resolve("a.csv"), "1700000000\n");
+        Path second = Files.writeString(directory.resolve("b.csv"), "1700000001\n");
+
+        assertThatThrownBy(() -> SampleRows.readValues(VectorFiles.open(List.of(first, second))))
+                .hasMessageContainingAll("b.csv: row 0", "--allow-rounding");
+    }
+
+    @Test
+    @ExpectedToFail("K8: only the first large integers of a command are remembered")
+    void refusesIntegersThatCollideAfterManyOthers() {
+        double[] values = IntStream.rangeClosed(0, 50_000)
+                .mapToDouble(row -> row < 50_000 ? 1.7e9 + 128 * row : 1.7e9 + 128 * 40_000 + 1)
+                .toArray();
+
+        assertThatThrownBy(() -> readValues("a.csv", "%s", values)).hasMessageContaining("--allow-rounding");
     }
 
     private float[] readValues(String name, String lineFormat, double[] values) throws IOException {

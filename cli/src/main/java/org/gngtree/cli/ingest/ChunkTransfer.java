@@ -21,6 +21,7 @@ import org.gngtree.cli.console.ProgressBar;
 import org.gngtree.client.ChunkUploader;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.FileChunks;
+import org.gngtree.formats.LargeIntegers;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.storage.InputFile;
@@ -60,12 +61,13 @@ final class ChunkTransfer {
                 files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
         float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
         int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkLabels.MAX_LABEL_BYTES : 0);
+        LargeIntegers largeIntegers = new LargeIntegers();
         long startNanos = System.nanoTime();
         try (ChunkUploader uploader = new ChunkUploader(client, session, maxRowBytes);
                 ProgressBar progressBar = console.startProgressBar("import")) {
             for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
                 FileChunks chunks = plan.get(fileIndex);
-                try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor()) {
+                try (VectorFile.RowCursor cursor = files.get(fileIndex).openCursor(largeIntegers)) {
                     for (int index : chunks.listMissingIndexes(storedIndexes)) {
                         List<String> labels = chunks.readRows(cursor, index, ChunkLabels.MAX_LABEL_BYTES, values);
                         FloatBuffer rows = FloatBuffer.wrap(values, 0, chunks.getRowCount(index) * dimension);

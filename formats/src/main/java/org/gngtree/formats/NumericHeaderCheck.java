@@ -1,0 +1,70 @@
+package org.gngtree.formats;
+
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses a first row that resembles a header of numbers, such as wavelengths: it is sorted, and differs from the other
+ * rows in every column, by its notation or by its magnitude. See journal/K7-ambiguous-text.md.
+ */
+final class NumericHeaderCheck {
+    private static final int MIN_COLUMN_COUNT = 3;
+    private static final int MIN_ROW_COUNT = 5;
+    private static final int MIN_VALUE_COUNT = 24;
+
+    /** An outlier is at least this many ranges away from the other values of its column. */
+    private static final int OUTLIER_RANGE_COUNT = 2;
+
+    private NumericHeaderCheck() {}
+
+    static void checkFirstRow(String location, List<List<String>> rows, int[] vectorIndexes)
+            throws InvalidVectorFileException {
+        int[] indexes = Arrays.stream(vectorIndexes).sorted().toArray();
+        if (indexes.length < MIN_COLUMN_COUNT
+                || rows.size() < MIN_ROW_COUNT
+                || rows.size() * indexes.length < MIN_VALUE_COUNT
+                || rows.stream().anyMatch(fields -> fields.size() <= indexes[indexes.length - 1])
+                || !isStrictlySorted(Arrays.stream(indexes)
+                        .mapToDouble(index -> parseNumber(rows.getFirst().get(index)))
+                        .toArray())) {
+            return;
+        }
+        List<List<String>> columns = Arrays.stream(indexes)
+                .mapToObj(
+                        index -> rows.stream().map(fields -> fields.get(index)).toList())
+                .toList();
+        if (columns.stream().allMatch(NumericHeaderCheck::startsWithOnlyInteger)
+                || columns.stream().allMatch(NumericHeaderCheck::startsWithOutlier)) {
+            throw new InvalidVectorFileException(
+                    location,
+                    0,
+                    "is sorted and unlike the other rows, so it can be a header or a vector; pass --header=true or --header=false");
+        }
+    }
+
+    private static boolean isStrictlySorted(double[] values) {
+        return IntStream.range(1, values.length).allMatch(index -> values[index] > values[index - 1])
+                || IntStream.range(1, values.length).allMatch(index -> values[index] < values[index - 1]);
+    }
+
+    private static boolean startsWithOnlyInteger(List<String> column) {
+        return DecimalNumbers.countFractionCharacters(column.getFirst()) == 0
+                && column.stream().skip(1).allMatch(number -> DecimalNumbers.countFractionCharacters(number) > 0);
+    }
+
+    private static boolean startsWithOutlier(List<String> column) {
+        DoubleSummaryStatistics others = column.stream()
+                .skip(1)
+                .mapToDouble(NumericHeaderCheck::parseNumber)
+                .summaryStatistics();
+        double margin = OUTLIER_RANGE_COUNT * (others.getMax() - others.getMin());
+        double value = parseNumber(column.getFirst());
+        return value > others.getMax() + margin || value < others.getMin() - margin;
+    }
+
+    private static double parseNumber(String text) {
+        return DecimalNumbers.parseNumber(text, text.contains(",") ? ',' : '.');
+    }
+}

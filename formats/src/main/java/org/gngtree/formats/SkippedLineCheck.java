@@ -1,0 +1,75 @@
+package org.gngtree.formats;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a line of delimited text that would be skipped although it can be a row without coordinates. Skipping such a
+ * row would change the ids of all later ones. See journal/K47-rows-without-coordinates.md.
+ */
+final class SkippedLineCheck {
+    private final String location;
+    private final CsvLayout layout;
+    private final CsvRecords records;
+    private final int columnCount;
+
+    /** Data frames write neither titles nor margins, and fill their index column in a row of nulls too. */
+    private boolean canHaveNullRows;
+
+    private @Nullable Long nullRowLine;
+
+    SkippedLineCheck(String location, CsvLayout layout, CsvRecords records) {
+        this.location = location;
+        this.layout = layout;
+        this.records = records;
+        columnCount = layout.columnNames().size();
+        canHaveNullRows = !layout.columnNames().getFirst().isEmpty();
+    }
+
+    /** Checks the current record, which precedes the first one with a number. Headers and units have text in the vector's columns. */
+    void checkPreamble(long recordIndex, List<String> fields) throws InvalidVectorFileException {
+        boolean hasAllFields = records.getWrittenFields().size() == columnCount;
+        boolean isComment = CsvRecords.startsWithCommentMark(fields);
+        boolean canBeRow =
+                layout.hasHeader() ? recordIndex >= layout.headerIndex() && (hasAllFields || !isComment) : hasAllFields;
+        if (canBeRow && !hasVectorText(fields)) {
+            throw createError(
+                    0,
+                    records.getLineNumber(),
+                    "has no value in the columns of the vector; every value must be a finite number. If the line is a title, remove it");
+        }
+        boolean isTitle = !isComment && recordIndex != layout.headerIndex() && fields.size() != columnCount;
+        if (isTitle || records.getSkippedLines().containsKey(columnCount)) {
+            canHaveNullRows = false;
+        }
+    }
+
+    /** Checks the blank lines before the current record, a row or a comment. Those after the last row change no id. */
+    void checkBlankLines(boolean isRow, long rowNumber) throws InvalidVectorFileException {
+        Map<Integer, Long> skippedLines = records.getSkippedLines();
+        if (canHaveNullRows && nullRowLine == null && !skippedLines.isEmpty()) {
+            // For a null in the only column, pandas writes "", and Polars and DuckDB write an empty line.
+            nullRowLine = skippedLines.getOrDefault(
+                    columnCount, columnCount == 1 && layout.hasHeader() ? skippedLines.get(0) : null);
+        }
+        if (isRow && nullRowLine != null) {
+            throw createError(
+                    rowNumber,
+                    nullRowLine,
+                    "has only empty fields, so it can be a row of missing values, which must be finite numbers, or an"
+                            + " empty row of a spreadsheet. Fill in or delete such lines; later rows are numbered without the deleted ones");
+        }
+    }
+
+    private boolean hasVectorText(List<String> fields) {
+        return Arrays.stream(layout.columns().vectorIndexes())
+                .anyMatch(index -> index < fields.size()
+                        && !DecimalNumbers.isPlaceholder(CsvRecords.stripField(fields.get(index))));
+    }
+
+    private InvalidVectorFileException createError(long rowNumber, long lineNumber, String problem) {
+        return new InvalidVectorFileException(location, rowNumber, "(line " + lineNumber + ") " + problem);
+    }
+}
