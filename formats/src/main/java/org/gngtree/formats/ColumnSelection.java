@@ -22,7 +22,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
 
     private static final Pattern IDENTIFIER_NAME = Pattern.compile(
             "(?i)(.*[_ .-])?id|(?-i:.*[a-z]I[dD])|idx|index|key|name|label|class|target|row|no\\.?|nr\\.?|#");
-    private static final int MAX_LISTED_NAME_COUNT = 12;
+    static final int MAX_LISTED_NAME_COUNT = 12;
 
     /**
      * Resolves {@code options}. By default the vector is the only list column or, without one, all remaining columns.

@@ -1,7 +1,6 @@
 package org.gngtree.formats;
 
 import io.jhdf.exceptions.HdfFilterException;
-import io.jhdf.filter.Filter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -10,23 +9,13 @@ import java.util.Arrays;
  * HDF5's Fletcher-32 filter. jHDF's own verifies nothing and leaves the checksum in the chunk, which makes a following
  * shuffle filter return wrong values.
  */
-final class Hdf5ChecksumFilter implements Filter {
-    private static final int FILTER_ID = 3;
+final class Hdf5ChecksumFilter {
     private static final int MODULUS = 0xFFFF;
 
-    @Override
-    public int getId() {
-        return FILTER_ID;
-    }
-
-    @Override
-    public String getName() {
-        return "fletcher32";
-    }
+    private Hdf5ChecksumFilter() {}
 
     /** Sums big-endian 16-bit words, the last one padded with zero, and compares the little-endian trailer. */
-    @Override
-    public byte[] decode(byte[] encoded, int[] parameters) {
+    static byte[] decode(byte[] encoded) {
         int size = encoded.length - Integer.BYTES;
         long sum = 0;
         long sumOfSums = 0;

@@ -1,80 +1,122 @@
 package org.gngtree.formats;
 
-import io.jhdf.api.Dataset;
-import io.jhdf.dataset.DatasetBase;
-import io.jhdf.dataset.DatasetReader;
+import io.jhdf.GlobalHeap;
+import io.jhdf.exceptions.UnsupportedHdfException;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.FixedPoint;
+import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.StringData;
 import io.jhdf.object.datatype.VariableLength;
-import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
-import org.gngtree.core.data.Buffers;
+import java.util.Map;
 
-/** A one-dimensional HDF5 dataset of strings or integers. */
+/** A one-dimensional HDF5 dataset of strings or integers. h5py declares byte strings as ASCII even if they hold UTF-8. */
 final class Hdf5Labels {
-    private final String location;
-    private final DatasetBase dataset;
-    private final DataType type;
+    private static final int BUFFER_BYTES = 1 << 20;
+    private static final int MAX_CACHED_HEAP_COUNT = 32;
 
-    Hdf5Labels(String location, Dataset dataset, long rowCount) throws InvalidVectorFileException {
-        this.location = location;
-        this.dataset = (DatasetBase) dataset;
-        if (!Arrays.equals(dataset.getDimensionsAsLong(), new long[] {rowCount})) {
-            throw new InvalidVectorFileException(
-                    location, "the label dataset '" + dataset.getName() + "' must have the shape (" + rowCount + ",)");
+    private final Hdf5Dataset dataset;
+    private final Hdf5Storage storage;
+    private final DataType type;
+    private final Hdf5Dataset.Layout layout;
+
+    /** The collections that hold variable-length strings, by address. Consecutive rows alternate between a few. */
+    private final Map<Long, GlobalHeap> heaps = new HashMap<>();
+
+    Hdf5Labels(Hdf5Dataset dataset, long rowCount) throws InvalidVectorFileException {
+        this.dataset = dataset;
+        storage = dataset.getObject().getStorage();
+        if (dataset.getRank() != 1 || dataset.getRowCount() != rowCount) {
+            throw dataset.createError("must have the shape (" + rowCount + ",) to hold the labels");
         }
-        Hdf5Numbers.checkBitLayout(location, dataset);
-        // h5py declares all byte strings as ASCII, also those that hold UTF-8. jHDF would replace their other bytes.
-        type = switch (dataset.getDataType()) {
-            case FixedPoint integer -> integer;
-            case StringData text -> createUtf8Type(text);
-            case VariableLength text when text.isVariableLengthString() -> createUtf8Type(text);
-            default ->
-                throw new InvalidVectorFileException(
-                        location, "the label dataset '" + dataset.getName() + "' must hold strings or integers");
-        };
+        if (!dataset.hasScalarType() || dataset.getType() instanceof FloatingPoint) {
+            throw dataset.createError("must hold strings or integers to be the labels");
+        }
+        type = dataset.getType();
+        if (type instanceof VariableLength
+                && (storage.getSizeOfOffsets() != Long.BYTES || storage.getSizeOfLengths() != Long.BYTES)) {
+            throw new UnsupportedHdfException(
+                    "variable-length strings with addresses or lengths of fewer than 8 bytes");
+        }
+        layout = dataset.readLayout();
+    }
+
+    long estimateBytes() {
+        return layout.estimateBytes();
     }
 
     /** Adds the labels of {@code count} rows to {@code labels}. */
     void readLabels(long firstRow, int count, List<String> labels) throws InvalidVectorFileException {
-        ByteBuffer bytes = dataset.getSliceDataBuffer(new long[] {firstRow}, new int[] {count});
-        Object values = DatasetReader.readDataset(
-                type, bytes, count, dataset.getHdfFile().getHdfBackingStorage());
-        for (int index = 0; index < count; index++) {
-            String label = String.valueOf(Array.get(values, index));
-            if (label.indexOf('\ufffd') >= 0) {
-                throw new InvalidVectorFileException(
-                        location,
-                        firstRow + index,
-                        "has the label " + DecimalNumbers.quoteText(label) + ", which is not valid UTF-8");
+        for (long row = firstRow; row < firstRow + count; ) {
+            ByteBuffer elements = readElements(row, firstRow + count - row);
+            for (; elements.hasRemaining(); row++) {
+                try {
+                    labels.add(decodeElement(Hdf5Storage.readSlice(elements, type.getSize())));
+                } catch (CharacterCodingException exception) {
+                    throw dataset.createRowError(
+                            row, "is a label that is not valid UTF-8", "encode the labels as UTF-8");
+                }
             }
-            labels.add(label);
         }
     }
 
-    /** Parses a datatype message: version 1 and class 3, the padding and the character set, then the size. */
-    private static DataType createUtf8Type(StringData text) {
-        int classBits = switch (text.getPaddingType()) {
-            case NULL_TERMINATED -> 0x10;
-            case NULL_PADDED -> 0x11;
-            case SPACE_PADDED -> 0x12;
-        };
-        return DataType.readDataType(Buffers.allocate(8)
-                .putInt(0x13 | classBits << 8)
-                .putInt(text.getSize())
-                .flip());
+    /** Returns 1 to {@code maxCount} elements from {@code row}. */
+    private ByteBuffer readElements(long row, long maxCount) throws InvalidVectorFileException {
+        int elementBytes = type.getSize();
+        if (layout.chunks().isEmpty()) {
+            long count = Math.clamp(BUFFER_BYTES / elementBytes, 1, maxCount);
+            return storage.map(layout.address() + row * elementBytes, count * elementBytes);
+        }
+        Hdf5Chunks chunks = layout.chunks().get();
+        int index = (int) (row % chunks.getShape().rowCount());
+        int count = (int) Math.min(maxCount, chunks.getShape().rowCount() - index);
+        return chunks.readChunkRow(row).getFirst().slice(index * elementBytes, count * elementBytes);
     }
 
-    /** Parses a datatype message: version 1 and class 9, a UTF-8 string, the size, then a one-byte string as base. */
-    private static DataType createUtf8Type(VariableLength text) {
-        return DataType.readDataType(Buffers.allocate(16)
-                .putInt(0x19 | 0x101 << 8)
-                .putInt(text.getSize())
-                .putInt(0x13)
-                .putInt(1)
-                .flip());
+    private String decodeElement(ByteBuffer element) throws CharacterCodingException {
+        return switch (type) {
+            case FixedPoint integer ->
+                FixedWidthLabels.formatInteger(element, integer.getByteOrder(), integer.isSigned());
+            case StringData text ->
+                FixedWidthLabels.decodeString(removePadding(element, text.getPaddingType()), StandardCharsets.UTF_8);
+            default ->
+                FixedWidthLabels.decodeString(
+                        removePadding(readHeapObject(element), StringData.PaddingType.NULL_TERMINATED),
+                        StandardCharsets.UTF_8);
+        };
+    }
+
+    /** A variable-length element is a length, the address of a collection and an index within it. */
+    private ByteBuffer readHeapObject(ByteBuffer element) {
+        int byteCount = element.order(ByteOrder.LITTLE_ENDIAN).getInt();
+        if (byteCount == 0) {
+            return element.limit(0);
+        }
+        if (heaps.size() > MAX_CACHED_HEAP_COUNT) {
+            heaps.clear();
+        }
+        return heaps.computeIfAbsent(storage.readAddress(element), address -> new GlobalHeap(storage, address))
+                .getObjectData(element.getInt())
+                .limit(byteCount);
+    }
+
+    private static ByteBuffer removePadding(ByteBuffer text, StringData.PaddingType padding) {
+        int length = text.limit();
+        if (padding == StringData.PaddingType.NULL_TERMINATED) {
+            length = 0;
+            while (length < text.limit() && text.get(length) != 0) {
+                length++;
+            }
+        } else if (padding == StringData.PaddingType.SPACE_PADDED) {
+            while (length > 0 && text.get(length - 1) == ' ') {
+                length--;
+            }
+        }
+        return text.limit(length);
     }
 }

@@ -1,24 +1,15 @@
 package org.gngtree.formats;
 
-import io.jhdf.HdfFile;
-import io.jhdf.Utils;
-import io.jhdf.api.Dataset;
-import io.jhdf.api.Node;
-import io.jhdf.api.dataset.ChunkedDataset;
-import io.jhdf.api.dataset.ContiguousDataset;
-import io.jhdf.dataset.chunked.ChunkedDatasetV4;
-import io.jhdf.filter.FilterManager;
+import io.jhdf.exceptions.UnsupportedHdfException;
+import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.OrderedDataType;
-import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV4;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.gngtree.formats.storage.InputFile;
@@ -29,68 +20,63 @@ import org.jspecify.annotations.Nullable;
  * A contiguous dataset is read by {@link MatrixReader}. A chunked one is decompressed one row of chunks at a time.
  */
 final class Hdf5Reader implements RowReader {
-    private static final String DEFAULT_DATASET = "train";
-    private static final int MAX_CHUNK_ROW_BYTES = 256 << 20;
-
     /** Omits the Hamming distance, which for rows of zeros and ones is the squared Euclidean distance. */
     private static final Pattern NON_EUCLIDEAN_DISTANCE =
             Pattern.compile("(?i)angular|cosine|dot|ip|inner.?product|jaccard|manhattan|l1");
 
-    static {
-        FilterManager.addFilter(new Hdf5ChecksumFilter());
-    }
-
     private final String location;
     private final MonitoredChannel channel;
-    private final HdfFile file;
-    private final Dataset matrix;
     private final @Nullable Hdf5Labels labelDataset;
     private final ElementType elementType;
     private final ByteOrder byteOrder;
     private final int dimension;
     private final long rowCount;
+    private final Hdf5Dataset.Layout layout;
     private final @Nullable MatrixReader contiguousRows;
-    private final List<ByteBuffer> decompressedChunks = new ArrayList<>();
-    private long firstDecompressedRow = -1;
     private long nextRow;
 
     private Hdf5Reader(InputFile input, MonitoredChannel channel, ReadOptions options) throws IOException {
         location = input.getLocation();
         this.channel = channel;
-        file = new HdfFile(channel, URI.create("file:/input"));
-        matrix = selectMatrix(location, file, options);
+        Hdf5Storage storage = Hdf5Storage.open(location, channel);
+        Hdf5Hierarchy hierarchy = new Hdf5Hierarchy(location, storage);
+        String path = hierarchy.selectMatrixPath(options);
+        List<Hdf5Object> objects = hierarchy.resolvePath(path);
+        Hdf5Dataset matrix = new Hdf5Dataset(location, path, objects.getLast());
+        if (matrix.getRank() != 2) {
+            throw matrix.createError("must have the shape (row count, dimension)");
+        }
         if (options.normalizes() == null) {
-            for (Node node = matrix; node != null; node = node.getParent()) {
-                checkDistance(location, node);
+            for (Hdf5Object object : objects) {
+                checkDistance(location, object);
             }
         }
-        elementType = getElementType(location, matrix);
-        byteOrder = ((OrderedDataType) matrix.getDataType()).getByteOrder();
-        rowCount = matrix.getDimensionsAsLong()[0];
-        dimension = RowReader.checkDimension(location, matrix.getDimensionsAsLong()[1]);
-        String labelName = options.labelColumn();
-        labelDataset =
-                labelName == null ? null : new Hdf5Labels(location, findDataset(location, file, labelName), rowCount);
-        if (matrix instanceof ContiguousDataset contiguous && !matrix.isEmpty()) {
-            MatrixLayout layout = new MatrixLayout(
-                    file.getUserBlockSize() + contiguous.getDataAddress(),
-                    rowCount,
-                    dimension,
-                    elementType,
-                    byteOrder,
-                    MatrixLayout.Arrangement.ROW_MAJOR,
-                    /* endsFile= */ false);
-            contiguousRows = MatrixReader.open(input, _ -> layout);
-        } else if (matrix instanceof ChunkedDataset || rowCount == 0) {
-            checkChunkIndex();
-            contiguousRows = null;
-        } else {
-            throw new InvalidVectorFileException(
-                    location, "dataset '" + matrix.getName() + "' must have contiguous or chunked data");
-        }
+        elementType = getElementType(matrix);
+        byteOrder = ((OrderedDataType) matrix.getType()).getByteOrder();
+        rowCount = matrix.getRowCount();
+        dimension = RowReader.checkDimension(location, matrix.getColumnCount());
+        layout = matrix.readLayout();
+        String labelPath = options.labelColumn();
+        labelDataset = labelPath == null
+                ? null
+                : new Hdf5Labels(
+                        new Hdf5Dataset(
+                                location,
+                                labelPath,
+                                hierarchy.resolvePath(labelPath).getLast()),
+                        rowCount);
+        MatrixLayout rows = new MatrixLayout(
+                storage.getUserBlockSize() + layout.address(),
+                rowCount,
+                dimension,
+                elementType,
+                byteOrder,
+                MatrixLayout.Arrangement.ROW_MAJOR,
+                /* endsFile= */ false);
+        contiguousRows = layout.chunks().isEmpty() ? MatrixReader.open(input, _ -> rows) : null;
     }
 
-    static RowReader open(InputFile input, ReadOptions options) throws IOException {
+    static Hdf5Reader open(InputFile input, ReadOptions options) throws IOException {
         MonitoredChannel channel = new MonitoredChannel(input.openChannel());
         try {
             return new Hdf5Reader(input, channel, options);
@@ -101,6 +87,11 @@ final class Hdf5Reader implements RowReader {
             channel.close();
             throw describeFailure(channel, input.getLocation(), 0, exception);
         }
+    }
+
+    /** Returns the memory that decoding the chunks takes. Opening the file decodes none. */
+    long estimateDecoderBytes() {
+        return layout.estimateBytes() + (labelDataset == null ? 0 : labelDataset.estimateBytes());
     }
 
     @Override
@@ -128,79 +119,45 @@ final class Hdf5Reader implements RowReader {
 
     @Override
     public void readRows(int count, RowBatch batch) throws IOException {
-        if (labelDataset != null) {
-            try {
+        int index = 0;
+        try {
+            if (labelDataset != null) {
                 labelDataset.readLabels(nextRow, count, batch.labels());
-            } catch (RuntimeException exception) {
-                throw describeFailure(channel, location, nextRow, exception);
             }
-        }
-        if (contiguousRows != null) {
-            contiguousRows.readRows(count, batch);
-        } else {
-            for (int index = 0; index < count; ) {
-                index += copyChunkedRows(nextRow + index, count - index, batch, index * dimension);
+            if (contiguousRows != null) {
+                contiguousRows.readRows(count, batch);
+            } else {
+                while (index < count) {
+                    index += copyChunkedRows(nextRow + index, count - index, batch, index * dimension);
+                }
             }
+        } catch (RuntimeException exception) {
+            throw describeFailure(channel, location, nextRow + index, exception);
         }
         nextRow += count;
     }
 
     @Override
     public void close() throws IOException {
-        try (file) {
+        try (channel) {
             if (contiguousRows != null) {
                 contiguousRows.close();
             }
         }
     }
 
-    /** HDF5 numbers the chunks of an array index by the maximum shape, but jHDF assumes the current shape. */
-    private void checkChunkIndex() throws InvalidVectorFileException {
-        if (matrix instanceof ChunkedDatasetV4 chunked
-                && matrix.getMaxSize()[1] != dimension
-                && chunked.getHeader()
-                                .getMessageOfType(ChunkedDataLayoutMessageV4.class)
-                                .getIndexingType()
-                        != ChunkedDataLayoutMessageV4.B_TREE_V2_INDEX) {
-            throw new InvalidVectorFileException(
-                    location,
-                    "dataset '" + matrix.getName()
-                            + "' has a resizable dimension and an array index, which is not supported; write it with maxshape=(None, "
-                            + dimension + ")");
-        }
-    }
-
     /** Copies up to {@code maxCount} rows from the chunks that hold {@code row}, and returns their number. */
     private int copyChunkedRows(long row, int maxCount, RowBatch batch, int offset) throws IOException {
-        ChunkedDataset chunked = (ChunkedDataset) matrix;
-        int[] shape = chunked.getChunkDimensions();
-        long firstRow = row - row % shape[0];
-        if (firstRow != firstDecompressedRow) {
-            if ((long) shape[0] * dimension * Float.BYTES > MAX_CHUNK_ROW_BYTES) {
-                throw new InvalidVectorFileException(
-                        location,
-                        "chunks of " + shape[0] + " rows need more than " + MAX_CHUNK_ROW_BYTES
-                                + " bytes; rewrite the dataset with fewer rows per chunk");
-            }
-            decompressedChunks.clear();
-            try {
-                for (int column = 0; column < dimension; column += shape[1]) {
-                    byte[] chunk = chunked.getDecompressedChunk(new int[] {Math.toIntExact(firstRow), column});
-                    decompressedChunks.add(ByteBuffer.wrap(chunk, 0, shape[0] * shape[1] * elementType.getByteCount())
-                            .order(byteOrder));
-                }
-            } catch (RuntimeException exception) {
-                throw describeFailure(channel, location, row, exception);
-            }
-            firstDecompressedRow = firstRow;
-        }
-        int firstIndex = (int) (row - firstRow);
-        int count = Math.min(maxCount, shape[0] - firstIndex);
-        for (int column = 0; column < dimension; column += shape[1]) {
-            ByteBuffer chunk = decompressedChunks.get(column / shape[1]);
-            int columnCount = Math.min(shape[1], dimension - column);
+        Hdf5Chunks chunks = layout.chunks().orElseThrow();
+        Hdf5ChunkShape shape = chunks.getShape();
+        List<ByteBuffer> chunkRow = chunks.readChunkRow(row);
+        int firstIndex = (int) (row % shape.rowCount());
+        int count = Math.min(maxCount, shape.rowCount() - firstIndex);
+        for (int column = 0; column < dimension; column += shape.columnCount()) {
+            ByteBuffer chunk = chunkRow.get(column / shape.columnCount()).order(byteOrder);
+            int columnCount = Math.min(shape.columnCount(), dimension - column);
             for (int index = 0; index < count; index++) {
-                chunk.position((firstIndex + index) * shape[1] * elementType.getByteCount());
+                chunk.position((firstIndex + index) * shape.columnCount() * elementType.getByteCount());
                 elementType.decodeElements(chunk, columnCount, batch, offset + index * dimension + column, 1);
             }
         }
@@ -208,11 +165,9 @@ final class Hdf5Reader implements RowReader {
     }
 
     /** The files of ann-benchmarks name their metric in the attribute {@code distance}. */
-    private static void checkDistance(String location, Node node) throws InvalidVectorFileException {
-        Optional<String> distance = node.getAttributes().values().stream()
-                .filter(attribute -> attribute.getName().equalsIgnoreCase("distance") && !attribute.isEmpty())
-                .flatMap(attribute -> Arrays.stream(Utils.flatten(attribute.getData())))
-                .map(value -> value.toString().strip())
+    private static void checkDistance(String location, Hdf5Object object) throws InvalidVectorFileException {
+        Optional<String> distance = Hdf5Attributes.listStrings(object, "distance").stream()
+                .map(String::strip)
                 .filter(NON_EUCLIDEAN_DISTANCE.asMatchPredicate())
                 .findFirst();
         if (distance.isPresent()) {
@@ -224,52 +179,30 @@ final class Hdf5Reader implements RowReader {
         }
     }
 
-    private static Dataset selectMatrix(String location, HdfFile file, ReadOptions options)
-            throws InvalidVectorFileException {
-        if (options.vectorColumns().size() > 1) {
-            throw new InvalidVectorFileException(location, "--vector-column must name one HDF5 dataset");
-        }
-        List<String> matrixNames = file.getChildren().values().stream()
-                .filter(node -> node instanceof Dataset dataset && dataset.getDimensionsAsLong().length == 2)
-                .map(node -> node.getName())
-                .toList();
-        String defaultName = matrixNames.size() == 1 ? matrixNames.getFirst() : DEFAULT_DATASET;
-        Dataset matrix = findDataset(
-                location, file, options.vectorColumns().stream().findFirst().orElse(defaultName));
-        if (matrix.getDimensionsAsLong().length != 2) {
-            throw new InvalidVectorFileException(
-                    location, "dataset '" + matrix.getName() + "' must have the shape (row count, dimension)");
-        }
-        return matrix;
-    }
-
-    private static Dataset findDataset(String location, HdfFile file, String name) throws InvalidVectorFileException {
-        if (name.contains("/")) {
-            return file.getDatasetByPath(name);
-        }
-        List<String> names = List.copyOf(file.getChildren().keySet());
-        return file.getDatasetByPath(names.get(ColumnSelection.findColumn(location, names, name)));
-    }
-
-    private static ElementType getElementType(String location, Dataset matrix) throws InvalidVectorFileException {
-        Hdf5Numbers.checkBitLayout(location, matrix);
-        Optional<ElementType> elementType = switch (matrix.getDataType()) {
+    private static ElementType getElementType(Hdf5Dataset matrix) throws InvalidVectorFileException {
+        DataType dataType = matrix.hasScalarType() ? matrix.getType() : null;
+        Optional<ElementType> elementType = switch (dataType) {
             case FloatingPoint type -> ElementType.findType('f', type.getSize());
             case FixedPoint type -> ElementType.findType(type.isSigned() ? 'i' : 'u', type.getSize());
-            default -> Optional.empty();
+            case null, default -> Optional.empty();
         };
-        return elementType.orElseThrow(() -> new InvalidVectorFileException(
-                location, "dataset '" + matrix.getName() + "' must hold " + ElementType.DESCRIPTION));
+        return elementType.orElseThrow(() -> matrix.createError("must hold " + ElementType.DESCRIPTION));
     }
 
     private static InvalidVectorFileException describeFailure(
             MonitoredChannel channel, String location, long row, RuntimeException exception) throws IOException {
         channel.rethrowSourceFailure();
 
+        if (exception instanceof UnsupportedHdfException) {
+            return new InvalidVectorFileException(
+                    location,
+                    "uses an HDF5 feature that is not supported: " + exception.getMessage()
+                            + "; rewrite the dataset with h5py, uncompressed or with gzip");
+        }
         return new InvalidVectorFileException(
                 location,
                 row,
-                "cannot be read: the file is truncated, damaged or not HDF5, or has unwritten chunks, a virtual or external dataset or an unsupported filter: "
-                        + exception.getMessage());
+                "cannot be read: the file is truncated or damaged: "
+                        + Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
     }
 }

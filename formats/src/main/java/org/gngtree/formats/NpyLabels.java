@@ -1,11 +1,8 @@
 package org.gngtree.formats;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -46,32 +43,16 @@ final class NpyLabels {
     }
 
     private String decodeElement() throws CharacterCodingException {
-        boolean isBigEndian = type.byteOrder().equals(ByteOrder.BIG_ENDIAN);
         return switch (type.kind()) {
             case 'U' -> {
                 // The decoder consumes one byte order mark, which must not be the label's own first character.
                 ByteBuffer marked =
                         ByteBuffer.allocate(Integer.BYTES + element.capacity()).order(type.byteOrder());
-                yield decodeString(marked.putInt(BYTE_ORDER_MARK).put(element).flip(), StandardCharsets.UTF_32);
+                yield FixedWidthLabels.decodeString(
+                        marked.putInt(BYTE_ORDER_MARK).put(element).flip(), StandardCharsets.UTF_32);
             }
-            case 'S' -> decodeString(element, StandardCharsets.UTF_8);
-            default -> {
-                byte[] bytes = new byte[element.capacity()];
-                for (int index = 0; index < bytes.length; index++) {
-                    bytes[isBigEndian ? index : bytes.length - 1 - index] = element.get();
-                }
-                yield (type.kind() == 'i' ? new BigInteger(bytes) : new BigInteger(1, bytes)).toString();
-            }
+            case 'S' -> FixedWidthLabels.decodeString(element, StandardCharsets.UTF_8);
+            default -> FixedWidthLabels.formatInteger(element, type.byteOrder(), type.kind() == 'i');
         };
-    }
-
-    /** NumPy pads strings with null characters. */
-    private static String decodeString(ByteBuffer bytes, Charset charset) throws CharacterCodingException {
-        String text = charset.newDecoder().decode(bytes).toString();
-        int length = text.length();
-        while (length > 0 && text.charAt(length - 1) == 0) {
-            length--;
-        }
-        return text.substring(0, length);
     }
 }

@@ -56,6 +56,7 @@ class AllFormatsTest {
                 "chunked-gzip.hdf5",
                 "checksums.hdf5",
                 "resizable-rows.hdf5",
+                "resizable-columns.hdf5",
                 "empty-groups.parquet",
                 "bytes.npy",
                 "rows.u8bin",
@@ -249,11 +250,6 @@ class AllFormatsTest {
         Path file = Files.write(directory.resolve("damaged.hdf5"), bytes);
         assertThatThrownBy(() -> SampleRows.readValues(SampleRows.openFile(file, ReadOptions.DEFAULT)))
                 .hasMessageContainingAll("row 280 ", "Fletcher-32");
-    }
-
-    @Test
-    void refusesHdf5ChunkIndexThatWouldBeMisread() {
-        assertThatThrownBy(() -> openFile("resizable-columns.hdf5")).hasMessageContaining("maxshape=(None, 4)");
     }
 
     @Test

@@ -30,6 +30,23 @@ class RareFormsTest {
         assertThatThrownBy(() -> readHdf5(matrix, null)).hasMessageContainingAll("distance=angular", "--normalize");
     }
 
+    @Test
+    void findsTheDistanceAttributeAmongManyOthers() throws IOException {
+        Path file = SampleRows.getResource("layouts-latest.hdf5");
+
+        assertThatThrownBy(
+                        () -> SampleRows.openFile(file, new ReadOptions(List.of("lzf"), List.of(), null, null, null)))
+                .hasMessageContaining("distance=angular");
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of("gzip"), List.of(), null, null, null)))
+                .hasSize(SampleRows.ROW_COUNT * SampleRows.DIMENSION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fixed-pages", "extensible-pages"})
+    void readsHdf5ChunkIndexWithUnwrittenPages(String dataset) throws IOException {
+        Hdf5LayoutsTest.assertLastRows(SampleRows.getResource("layouts-latest.hdf5"), dataset);
+    }
+
     @ParameterizedTest
     @CsvSource({"rare-labels.npz, little", "rare-labels.npz, big", "rare-labels.parquet, name"})
     void labelKeepsLeadingByteOrderMark(String name, String column) throws IOException {
