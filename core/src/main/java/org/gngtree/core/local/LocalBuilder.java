@@ -3,16 +3,13 @@ package org.gngtree.core.local;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.IntFunction;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
-import org.gngtree.core.filter.Region;
 import org.gngtree.core.gng.NodeSpec;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.DurableFiles;
@@ -22,7 +19,6 @@ import org.gngtree.core.shard.ShardPlan;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.SubtreeBuilder;
-import org.gngtree.core.tree.TreeNode;
 import org.gngtree.core.tree.UpperTree;
 
 /**
@@ -118,20 +114,14 @@ public final class LocalBuilder {
                     tree.getParameters(), spec, block, (int) (block.getRowCount() - spec.rowCount())));
         }
         long constructionNanos = System.nanoTime() - startNanos;
-        Iterator<TreeNode> leaves = subtrees.stream()
-                .flatMap(subtree -> subtree.root().getLeaves().stream())
-                .iterator();
-        DoubleAdder squaredError = new DoubleAdder();
+        SquaredErrorSum squaredError = new SquaredErrorSum(subtrees, tree.getDimension());
         LocalShard files = new LocalShard(directory, shard);
-        ShardSummary summary = files.writeWithoutSync(
-                subtrees,
-                rows -> squaredError.add(
-                        Region.computeSquaredError(rows, leaves.next().box())));
+        ShardSummary summary = files.writeWithoutSync(subtrees, squaredError);
         Future<Boolean> sync = syncPool.startTask(() -> {
             files.syncFiles();
             return true;
         });
-        return new ShardResult(summary, sync, squaredError.sum(), constructionNanos, System.nanoTime() - startNanos);
+        return new ShardResult(summary, sync, squaredError.getSum(), constructionNanos, System.nanoTime() - startNanos);
     }
 
     /** Threads construct and write shards concurrently, so the wall time is divided in the ratio of their own times. */

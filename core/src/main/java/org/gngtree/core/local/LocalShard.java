@@ -34,7 +34,7 @@ record LocalShard(Path directory, int shardIndex) {
         DurableFiles.syncPath(LocalIndex.getCellFilePath(directory, shardIndex));
     }
 
-    /** Writes the files, which are durable only after {@link #syncFiles}. {@code leafSink} receives the rows of each leaf. */
+    /** Writes the files, which are durable only after {@link #syncFiles}. {@code leafSink} receives the rows of each leaf, in parts if it is large. */
     ShardSummary writeWithoutSync(List<Subtree> subtrees, RowSink leafSink) throws IOException {
         try (OutputFile index = OutputFile.createCached(LocalIndex.getIndexPath(directory, shardIndex));
                 OutputFile rows = OutputFile.createUncached(LocalIndex.getRowFilePath(directory, shardIndex));

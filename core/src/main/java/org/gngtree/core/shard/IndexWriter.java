@@ -33,7 +33,8 @@ public final class IndexWriter {
      * checksums, so that parts of two valid files do not form a third. A frame with the {@link CodeBasis}, the frames of each subtree and a frame with the
      * returned summary follow.
      *
-     * @param leafSink receives the rows of each leaf, in order, while they are in the processor's cache
+     * @param leafSink receives the rows of each leaf, in order, while they are in the processor's cache; a leaf that exceeds a segment
+     *     arrives in parts
      */
     public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees, RowSink leafSink)
             throws IOException {

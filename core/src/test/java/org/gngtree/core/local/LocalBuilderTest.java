@@ -57,11 +57,26 @@ class LocalBuilderTest {
         checkBuild(RowBlock.wrap(3, 0, new float[] {1, 2, 3}), 2, AMPLE_MEMORY_BYTES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"40000", "400000"})
+    void leavesLargerThanASegmentBuildAndVerify(int rowCount) throws IOException {
+        checkBuild(
+                TestIndex.generateRows(InputKind.CLUSTERS, rowCount, 3),
+                new TreeParameters(1, 65_536),
+                2,
+                AMPLE_MEMORY_BYTES);
+    }
+
     private void checkBuild(RowBlock rows, int threadCount, long memoryBytes) throws IOException {
+        checkBuild(rows, PARAMETERS, threadCount, memoryBytes);
+    }
+
+    private void checkBuild(RowBlock rows, TreeParameters parameters, int threadCount, long memoryBytes)
+            throws IOException {
         Path output = directory.resolve("index");
         LocalBuildResult result =
-                LocalBuilder.build(new ArraySource(rows), PARAMETERS, output, threadCount, memoryBytes);
-        Subtree expected = TreeFixtures.buildWholeTree(PARAMETERS, rows, new Random(1));
+                LocalBuilder.build(new ArraySource(rows), parameters, output, threadCount, memoryBytes);
+        Subtree expected = TreeFixtures.buildWholeTree(parameters, rows, new Random(1));
         assertThat(result.treeDigest())
                 .isEqualTo(HexFormat.of().formatHex(expected.root().hash()));
         assertThat(result.rowCount()).isEqualTo(rows.getRowCount());
