@@ -117,6 +117,7 @@ public final class DatasetGenerator {
     private void completeImport(long importId, SyntheticRows rows) {
         Import opened = catalogClient.getCatalog().requireOpenImport(importId);
         int chunkCount = (int) Math.ceilDiv(rows.rowCount(), opened.maxChunkRowCount());
+        ImportLimits.reserveTaskMemory(chunkCount);
         dispatchChunks(opened, rows, chunkCount);
         if (checker.dropLostChunks(importId) > 0) {
             dispatchChunks(catalogClient.getCatalog().requireOpenImport(importId), rows, chunkCount);

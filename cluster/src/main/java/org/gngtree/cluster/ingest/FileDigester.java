@@ -45,6 +45,7 @@ public final class FileDigester {
             Arguments.checkRange("size", file.size(), 0, MAX_TOTAL_BYTES - totalBytes);
             totalBytes += file.size();
         }
+        ImportLimits.reserveTaskMemory(totalBytes / ContentDigest.SEGMENT_BYTES + files.size());
         S3Access s3Access = SourceReader.convertSettings(request.s3());
         return ContentDigest.digestFiles(
                 files.stream().map(DigestRequest.SizedFile::size).toList(), segments -> {

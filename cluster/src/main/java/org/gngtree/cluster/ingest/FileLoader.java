@@ -130,6 +130,7 @@ public final class FileLoader {
         S3Access s3Access = SourceReader.convertSettings(request.s3());
         List<FileChunks> plan = FileChunks.planChunks(
                 request.files().stream().map(LoadRequest.SourceFile::rowCount).toList(), openImport.maxChunkRowCount());
+        ImportLimits.reserveTaskMemory(plan.getLast().getEndIndex());
         List<Task> tasks = new ArrayList<>();
         for (int fileIndex = 0; fileIndex < plan.size(); fileIndex++) {
             LoadRequest.SourceFile file = request.files().get(fileIndex);

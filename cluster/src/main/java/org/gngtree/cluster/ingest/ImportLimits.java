@@ -2,12 +2,21 @@ package org.gngtree.cluster.ingest;
 
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.RequestMemory;
 
 /** The limits that apply to every way of importing rows. */
 final class ImportLimits {
     static final int MAX_CHUNK_COUNT = 1 << 20;
 
+    /** A task, its result and the dispatcher's records of it. */
+    private static final int BYTES_PER_TASK = 512;
+
     private ImportLimits() {}
+
+    /** Counts {@code taskCount} tasks in the memory of the current request, before they are created, or refuses the request. */
+    static void reserveTaskMemory(long taskCount) {
+        RequestMemory.findCurrent().ifPresent(memory -> memory.addBytes(taskCount * BYTES_PER_TASK));
+    }
 
     static void checkChunkIndex(int chunkIndex) {
         Arguments.checkRange("the chunk index", chunkIndex, 0, MAX_CHUNK_COUNT - 1);

@@ -14,9 +14,6 @@ public final class HitAccumulator {
     /** An id and a distance. */
     public static final long BYTES_PER_HIT = Long.BYTES + Double.BYTES;
 
-    /** Selecting and sorting hits takes two heaps whose arrays double, and the result. */
-    public static final long SORT_BYTES_PER_HIT = 88;
-
     private static final int EXTRA_PENDING_HIT_COUNT = 16_384;
 
     private final Query query;
@@ -39,7 +36,7 @@ public final class HitAccumulator {
             pendingHitCount += Math.min(rowCount, (long) partFactor * query.getMaxHitCount());
             maxHitCount = Math.max(maxHitCount, Math.min(rowCount, query.getMaxHitCount()));
         }
-        return pendingHitCount * BYTES_PER_HIT + maxHitCount * SORT_BYTES_PER_HIT;
+        return pendingHitCount * BYTES_PER_HIT + maxHitCount * Hits.SORT_BYTES_PER_HIT;
     }
 
     public synchronized void addHits(Hits hits) {
@@ -65,7 +62,7 @@ public final class HitAccumulator {
     }
 
     private void mergeParts() {
-        long sortBytes = getHitCount() * SORT_BYTES_PER_HIT;
+        long sortBytes = getHitCount() * Hits.SORT_BYTES_PER_HIT;
         memory.addBytes(sortBytes);
         Hits merged = Hits.merge(query, parts);
         memory.removeBytes(sortBytes + (pendingHitCount - merged.ids().length) * BYTES_PER_HIT);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,12 +24,16 @@ public final class LocalIndex implements Closeable {
     private final ShardRouter router;
     private final LocalShards shards;
 
-    /** Opens an index whose resident index files may take {@code memoryBytes}. */
+    /** The limit of the partial answers of one search. */
+    private final long hitBytes;
+
+    /** Opens an index whose resident index files may take {@code memoryBytes}. A search takes up to half as much for its hits. */
     LocalIndex(Path directory, long memoryBytes) throws IOException {
         manifest = readManifest(directory);
         LocalMigration.convertShards(directory, manifest);
         router = new ShardRouter(manifest);
         shards = new LocalShards(directory, manifest, router, memoryBytes);
+        hitBytes = memoryBytes / 2;
     }
 
     public static Path getManifestPath(Path directory) {
@@ -91,8 +96,19 @@ public final class LocalIndex implements Closeable {
         remainingShards.andNot(seedShards);
         int[] remaining = remainingShards.stream().toArray();
         List<Hits> parts = new ArrayList<>(List.of(seedHits));
-        parts.addAll(searchInParallel(remaining, query, bound, Math.min(Math.max(1, threadCount), remaining.length)));
+        parts.addAll(searchInParallel(remaining, query, bound, chooseTaskCount(remaining, query, threadCount)));
         return Hits.merge(query, parts);
+    }
+
+    /** Each task can find as many hits as the whole answer holds, so the memory limits their number. */
+    private int chooseTaskCount(int[] shardIndexes, Query query, int threadCount) {
+        long rowCount = Arrays.stream(shardIndexes)
+                .mapToLong(manifest.getPlan()::getRowCount)
+                .sum();
+        long affordableHitCount = hitBytes / Hits.SORT_BYTES_PER_HIT;
+        long affordableTaskCount =
+                rowCount <= affordableHitCount ? threadCount : affordableHitCount / query.getMaxHitCount();
+        return Math.min(shardIndexes.length, Math.clamp(affordableTaskCount, 1, Math.max(1, threadCount)));
     }
 
     private List<Hits> searchInParallel(int[] shardIndexes, Query query, double bound, int taskCount)

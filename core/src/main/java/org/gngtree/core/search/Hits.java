@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param squaredDistances null for a box query
  */
 public record Hits(long[] ids, double @Nullable [] squaredDistances) {
+    /** Selecting and sorting hits takes two heaps whose arrays double, and the result. */
+    public static final long SORT_BYTES_PER_HIT = 88;
+
     /** Combines the answers over disjoint sets of rows into the answer over their union. */
     public static Hits merge(Query query, List<Hits> parts) {
         HitCollector collector = new HitCollector(query);

@@ -83,7 +83,7 @@ public final class InputScan {
                 .mapToInt(HitAccumulator::getHitCount)
                 .max()
                 .orElseThrow();
-        memory.reserveAhead(maxHitCount * HitAccumulator.SORT_BYTES_PER_HIT, RequestMemory.MAX_WAIT);
+        memory.reserveAhead(maxHitCount * Hits.SORT_BYTES_PER_HIT, RequestMemory.MAX_WAIT);
         return accumulators.stream().map(HitAccumulator::getHits).toList();
     }
 
@@ -121,9 +121,8 @@ public final class InputScan {
             NodeContext node, BlobStore store, Chunk chunk, List<Query> queries, RequestMemory memory) {
         int dimension = queries.getFirst().getDimension();
         long scanBytes = queries.stream()
-                .mapToLong(
-                        query -> Math.min(query.getMaxHitCount(), chunk.rowCount()) * HitAccumulator.SORT_BYTES_PER_HIT
-                                + 2L * Double.BYTES * dimension)
+                .mapToLong(query -> Math.min(query.getMaxHitCount(), chunk.rowCount()) * Hits.SORT_BYTES_PER_HIT
+                        + 2L * Double.BYTES * dimension)
                 .sum();
         try (var _ = node.memory().reserveBytes(MemoryPool.BACKGROUND_SEARCHES, scanBytes)) {
             List<Hits> hits = ChunkReader.readChunk(store, chunk, dimension, reader -> {

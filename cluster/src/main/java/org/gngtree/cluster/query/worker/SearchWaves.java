@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.gngtree.cluster.query.HitAccumulator;
 import org.gngtree.cluster.query.ShardQuery;
 import org.gngtree.cluster.rpc.ReplyAdmission;
+import org.gngtree.core.search.Hits;
 import org.gngtree.core.search.Query;
 import org.gngtree.core.search.ScopedQuery;
 import org.gngtree.core.search.SearchResult;
@@ -99,7 +100,7 @@ record SearchWaves(int waveCount, int maxScanCount, ReplyAdmission.Cost cost) {
                 byteCount += FIXED_TASK_BYTES
                         + (long) BYTES_PER_DIMENSION * task.query().getDimension()
                         + candidateCount * BYTES_PER_CANDIDATE
-                        + countMaxHits(task, limits) * HitAccumulator.SORT_BYTES_PER_HIT;
+                        + countMaxHits(task, limits) * Hits.SORT_BYTES_PER_HIT;
             }
         }
         return byteCount;
