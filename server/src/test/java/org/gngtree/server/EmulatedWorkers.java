@@ -209,7 +209,7 @@ final class EmulatedWorkers {
             synchronize(Long.MAX_VALUE, true);
             if (!catalog.members().containsKey(name)) {
                 var descriptor = new NodeDescriptor(name, NodeRole.WORKER, "zone", workerAddress, "https://" + name);
-                awaitRevision(client.callLeader(LeaderMethods.REGISTER, new Registration(descriptor, 2))
+                awaitRevision(client.callLeader(LeaderMethods.REGISTER, new Registration(descriptor, 2, null))
                         .revision());
             }
         }

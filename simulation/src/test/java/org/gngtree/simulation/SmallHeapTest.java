@@ -21,6 +21,8 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
@@ -53,6 +55,9 @@ class SmallHeapTest {
     private final List<MemoryBudget> budgets = new ArrayList<>();
     private final List<String> openedNames = new ArrayList<>();
     private final Map<String, Long> peakBytesByPool = new TreeMap<>();
+
+    /** Null for the heap of the workers. */
+    private @Nullable Long coordinatorHeapBytes;
 
     @Test
     void answersQueriesThatNeedMoreIndexesThanFit() {
@@ -169,6 +174,46 @@ class SmallHeapTest {
         });
     }
 
+    @Test
+    void shardsAreSizedForTheWorkerAndNotForALargerLeader() {
+        coordinatorHeapBytes = 8 * HEAP_BYTES;
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(4 * TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 1, null);
+            awaitCommit(scripted, buildId);
+
+            long rowLimit =
+                    scripted.cluster.getCommittedCatalog().builds().get(buildId).subtreeRowLimit();
+            assertThat(BuildSizing.estimateRowBytes(rowLimit, 2)).isLessThanOrEqualTo(HEAP_BYTES / 32);
+        });
+    }
+
+    @Test
+    void manifestsOfManyVersionsAreCountedAndEvicted() {
+        int versionCount = 8;
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(TENTH_HEAP_ROW_COUNT);
+            scripted.client.callWithRetries(
+                    "set the retention",
+                    api -> api.setRetention(scripted.dataset.getName(), versionCount, "retention"));
+            for (int seed = 1; seed <= versionCount; seed++) {
+                awaitCommit(scripted, submitBuild(scripted, seed, null));
+            }
+            for (long version = 1; version <= versionCount; version++) {
+                requireAnswer(scripted, scripted.queries.createFullQuery().withVersion(version));
+            }
+
+            long fileBytes = scripted.cluster.getCommittedCatalog().blobs().values().stream()
+                    .filter(blob -> BlobKind.MANIFEST.matchesName(blob.name()))
+                    .mapToLong(Blob::size)
+                    .sum();
+            assertThat(4 * fileBytes).isGreaterThan(HEAP_BYTES / 16);
+            assertThat(peakBytesByPool.get("manifest_cache")).isBetween(HEAP_BYTES / 32, HEAP_BYTES / 16);
+        });
+    }
+
     private static long getResidentBytes(MemoryBudget budget) {
         return budget.listUsage().stream()
                 .filter(usage -> usage.poolName().equals("shard_cache"))
@@ -212,8 +257,8 @@ class SmallHeapTest {
                 .isEmpty();
     }
 
-    private ScriptedCluster createCluster(int workerCount, long heapBytes) {
-        ClusterSettings settings = new ClusterSettings(
+    private static ClusterSettings createSettings(int workerCount, long heapBytes) {
+        return new ClusterSettings(
                 List.of("coordinator-0"),
                 workerCount,
                 heapBytes,
@@ -223,6 +268,10 @@ class SmallHeapTest {
                 8,
                 Duration.ofMinutes(5),
                 Duration.ofHours(6));
+    }
+
+    private ScriptedCluster createCluster(int workerCount, long heapBytes) {
+        ClusterSettings settings = createSettings(workerCount, heapBytes);
         ScriptedCluster scripted = new ScriptedCluster(
                 this::startNode,
                 new ClusterShape(
@@ -242,7 +291,9 @@ class SmallHeapTest {
             NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
         ClusterNode node = new ClusterNode(
                 descriptor,
-                settings,
+                log == null || coordinatorHeapBytes == null
+                        ? settings
+                        : createSettings(settings.initialWorkerCount(), coordinatorHeapBytes),
                 new NodeRuntime(runtime.scheduler(), runtime.transport(), recordOpenedFiles(runtime.disk())),
                 log);
         budgets.add(node.getMemoryBudget());

@@ -20,7 +20,6 @@ import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildPhase;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.repair.InputRepair;
@@ -124,16 +123,10 @@ public final class BuildQueue {
         }
         Build.Specification specification = build.specification();
         long limit = BuildSizing.chooseSubtreeRowLimit(
-                node.settings(),
+                node,
                 specification.toTreeParameters(),
                 specification.rowCount(),
-                catalog.requireDataset(specification.dataset()).dimension(),
-                node.peers().listAvailableWorkers().size(),
-                catalog.members().values().stream()
-                        .filter(Member::acceptsData)
-                        .mapToInt(Member::taskSlotCount)
-                        .min()
-                        .orElse(1));
+                catalog.requireDataset(specification.dataset()).dimension());
         leadership.commitCommand(
                 new BuildCommands.StartBuild(build.id(), limit, catalog.computeContentHash(build.id(), limit)));
     }

@@ -2,14 +2,20 @@ package org.gngtree.cluster.catalog;
 
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A registered node.
  *
  * @param taskSlotCount how many shards the node can build at the same time
+ * @param maxSubtreeBytes the largest subtree that fits one of those slots; null until the node registers with release 0.4.0 or later
  * @param draining whether the node takes no new data and its replicas move elsewhere
  */
-public record Member(NodeDescriptor descriptor, int taskSlotCount, boolean draining) {
+public record Member(
+        NodeDescriptor descriptor,
+        int taskSlotCount,
+        @Nullable Long maxSubtreeBytes,
+        boolean draining) {
     /** Returns whether the member is a worker that may receive data. */
     public boolean acceptsData() {
         return descriptor.role() == NodeRole.WORKER && !draining;

@@ -19,6 +19,7 @@ public final class MemberCommands {
                 editor.putMember(new Member(
                         registration.descriptor(),
                         registration.taskSlotCount(),
+                        registration.maxSubtreeBytes(),
                         previous != null && previous.draining()));
             }
             return 0;
@@ -47,7 +48,8 @@ public final class MemberCommands {
                         "draining '" + worker + "' would leave " + remainingCount + " workers for " + minWorkerCount
                                 + " replicas; add a worker first");
             }
-            editor.putMember(new Member(member.descriptor(), member.taskSlotCount(), draining));
+            editor.putMember(
+                    new Member(member.descriptor(), member.taskSlotCount(), member.maxSubtreeBytes(), draining));
             return 0;
         }
     }

@@ -43,7 +43,9 @@ public final class HeartbeatSender {
     private void sendHeartbeat(Heartbeat heartbeat) {
         node.catalogClient().sendHeartbeat(heartbeat);
         deliveryNanoTime = node.scheduler().getNanoTime();
-        node.catalogClient().registerNode(new Registration(node.self(), node.getTaskSlotCount()));
+        node.catalogClient()
+                .registerNode(new Registration(
+                        node.self(), node.getTaskSlotCount(), node.settings().maxSubtreeBytes()));
     }
 
     private Heartbeat answerPoll() {

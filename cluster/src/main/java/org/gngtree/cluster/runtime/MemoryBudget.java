@@ -37,7 +37,7 @@ public final class MemoryBudget {
 
     private int waiterCount;
 
-    /** The sum of all reservations. */
+    /** The sum of the reservations that count towards the total. */
     private long totalReservedBytes;
 
     private volatile Runnable reclaimer = () -> {};
@@ -202,6 +202,11 @@ public final class MemoryBudget {
             updateSize(() -> byteCount);
         }
 
+        /** Like {@link #forceResize}, for a size that other threads change concurrently. {@code sizeSupplier} must take no lock. */
+        public void followSize(LongSupplier sizeSupplier) {
+            updateSize(sizeSupplier);
+        }
+
         /** Releases the bytes above {@code byteCount}. */
         void limitSize(long byteCount) {
             updateSize(() -> Math.min(heldBytes, byteCount));
@@ -250,9 +255,11 @@ public final class MemoryBudget {
             if (byteCount < 0) {
                 throw new IllegalArgumentException("byteCount must not be negative, got " + byteCount);
             }
-            sharedBytes -= computeSharedIncrease(byteCount);
+            if (state.countsTowardsTotal) {
+                sharedBytes -= computeSharedIncrease(byteCount);
+                totalReservedBytes += byteCount - heldBytes;
+            }
             state.reservedBytes += byteCount - heldBytes;
-            totalReservedBytes += byteCount - heldBytes;
             heldBytes = byteCount;
         }
     }
@@ -280,6 +287,7 @@ public final class MemoryBudget {
         private final long maxChargedBytes;
         private final boolean isCache;
         private final boolean isBorrower;
+        private final boolean countsTowardsTotal;
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
         private long reservedBytes;
@@ -291,6 +299,7 @@ public final class MemoryBudget {
             guaranteedBytes = pool.computeGuaranteedBytes(heapBytes);
             unconditionalBytes = pool.computeUnconditionalBytes(heapBytes);
             isCache = pool.isCache();
+            countsTowardsTotal = pool != MemoryPool.MANIFEST_CACHE;
             isBorrower = pool == MemoryPool.SHARD_CACHE;
             maxChargedBytes = isBorrower ? (long) (heapBytes * MemoryPool.OWN_SHARD_CACHE_FRACTION) : Long.MAX_VALUE;
         }

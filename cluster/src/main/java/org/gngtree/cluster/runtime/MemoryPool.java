@@ -37,10 +37,12 @@ public enum MemoryPool {
     SORTS(1.0 / 8, 16),
     /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),
+    /** Decoded manifests and their routers, which can be read again from disk. It lies outside {@link #TOTAL_FRACTION}. */
+    MANIFEST_CACHE(1.0 / 16, 0),
     /** Resident index files. */
     SHARD_CACHE(3.0 / 7, 0);
 
-    /** The limit of all pools together. The rest is for the catalog, manifests, send queues and the collector. */
+    /** The limit of the other pools together. The rest is for {@link #MANIFEST_CACHE}, the catalog, send queues and the collector. */
     public static final double TOTAL_FRACTION = 7.0 / 8;
 
     /** The part of {@link #SHARD_CACHE} that counts towards the total, and that other pools cannot reclaim. */
@@ -82,7 +84,7 @@ public enum MemoryPool {
 
     /** Returns whether work can proceed without this pool, so that it never admits a reservation above its limit. */
     boolean isCache() {
-        return this == BUILD_CACHE || this == SHARD_CACHE;
+        return this == BUILD_CACHE || this == MANIFEST_CACHE || this == SHARD_CACHE;
     }
 
     /**

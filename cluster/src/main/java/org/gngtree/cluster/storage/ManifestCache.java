@@ -4,6 +4,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -16,13 +19,14 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Memoizer;
+import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
 
 /**
- * The manifests that this node has loaded.
+ * Loads manifests, and keeps the {@link ResidentManifests}.
  *
  * <p>Every node needs them to route queries, so they spread along a binary tree over the members rather than from their
  * three replicas. A node forwards each piece as soon as it has it, and keeps a copy of the file on disk.
@@ -35,46 +39,96 @@ public final class ManifestCache {
             Codec.createCbor(PieceRequest.class),
             Codec.BULK);
     private static final int PIECES_PER_TRANSFER = 4;
+    private static final int MAX_CONCURRENT_LOAD_COUNT = 4;
+
+    /** The most that a request counts for a manifest, so that one of any size can be loaded. */
+    private static final long MAX_REQUEST_BYTES = 32 << 20;
+
+    /** A decoded manifest and its router took 2.7 times the file's size at dimension 64, and 3.2 times at 2,048. */
+    private static final int MEMORY_BYTES_PER_FILE_BYTE = 4;
 
     private final NodeContext node;
     private final BlobStore store;
     private final BlobTransfer transfer;
-    private final Memoizer<String, LoadedManifest> manifests = new Memoizer<>();
+    private final ResidentManifests manifests;
+    private final Memoizer<String, LoadedManifest> loads = new Memoizer<>();
+    private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT, true);
     private final Memoizer<PieceRequest, ByteBuffer> forwardedPieces = new Memoizer<>();
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
+        this.manifests = new ResidentManifests(node.memory());
         node.rpc().registerHandler(READ_PIECE, this::getPiece);
     }
 
     /** Returns the manifest of a version that {@code catalog} retains. */
     public LoadedManifest getManifest(Catalog catalog, long buildId) {
-        return loadManifest(catalog.requireBlob(catalog.getBuildKey(buildId).getManifestName()));
+        return loadManifest(requireBlob(catalog, buildId));
+    }
+
+    /**
+     * Like {@link #getManifest(Catalog, long)}. A request that loads the manifest counts it in its own {@code memory}, because it
+     * keeps the manifest alive after an eviction.
+     */
+    public LoadedManifest getManifest(Catalog catalog, long buildId, RequestMemory memory) {
+        return loadManifest(
+                requireBlob(catalog, buildId), byteCount -> memory.addBytes(Math.min(byteCount, MAX_REQUEST_BYTES)));
+    }
+
+    private static Blob requireBlob(Catalog catalog, long buildId) {
+        return catalog.requireBlob(catalog.getBuildKey(buildId).getManifestName());
     }
 
     /** Returns the manifest of {@code build} if it is already loaded. Does not block. */
     public Optional<LoadedManifest> findManifest(BuildKey build) {
-        return manifests.findValue(build.getManifestName());
+        return manifests.findManifest(build.getManifestName());
     }
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
-        return manifests.getValue(blob.name(), () -> {
-            byte[] bytes = fetchBytes(blob);
-            return node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> {
-                Manifest manifest = Manifest.fromBytes(bytes);
-                return new LoadedManifest(manifest, new ShardRouter(manifest));
-            });
+        return loadManifest(blob, _ -> {});
+    }
+
+    /** Passes the manifest's size to {@code loadListener} if this call, and not a concurrent one, has loaded it. */
+    private LoadedManifest loadManifest(Blob blob, LongConsumer loadListener) {
+        AtomicBoolean isLoader = new AtomicBoolean();
+        LoadedManifest manifest = loads.computeShared(
+                blob.name(),
+                () -> manifests.findManifest(blob.name()).orElseGet(() -> {
+                    isLoader.set(true);
+                    return Tasks.runWithPermit(loadPermits, () -> readManifest(blob));
+                }));
+        if (isLoader.get()) {
+            loadListener.accept(manifest.memoryBytes());
+        }
+        return manifest;
+    }
+
+    /** Loads the manifest of a version that {@code catalog} retains, unless that would evict another. */
+    public void preloadManifest(Catalog catalog, long buildId) {
+        Blob blob = requireBlob(catalog, buildId);
+        if (manifests.canAddWithoutEviction(blob.name(), MEMORY_BYTES_PER_FILE_BYTE * blob.size())) {
+            loadManifest(blob);
+        }
+    }
+
+    private LoadedManifest readManifest(Blob blob) {
+        byte[] bytes = fetchBytes(blob);
+        LoadedManifest loaded = node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> {
+            Manifest manifest = Manifest.fromBytes(bytes);
+            return new LoadedManifest(manifest, new ShardRouter(manifest), MEMORY_BYTES_PER_FILE_BYTE * blob.size());
         });
+        manifests.addManifest(blob.name(), loaded);
+        return loaded;
     }
 
     /** Drops the manifests of builds that are neither retained nor running. */
     public void evictManifests(Catalog catalog) {
         Predicate<String> isObsolete = name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name))
                 && !catalog.blobs().containsKey(name);
-        manifests.removeKeys(isObsolete);
+        manifests.removeManifests(isObsolete);
         forwardedPieces.removeKeys(request -> isObsolete.test(request.blob().name()));
     }
 
@@ -132,8 +186,8 @@ public final class ManifestCache {
         return index <= 0 ? Optional.empty() : Optional.of(members.get((index - 1) / 2));
     }
 
-    /** A manifest with its router. */
-    public record LoadedManifest(Manifest manifest, ShardRouter router) {}
+    /** A manifest with its router, and an estimate of their size. */
+    public record LoadedManifest(Manifest manifest, ShardRouter router, long memoryBytes) {}
 
     private record PieceRequest(Blob blob, long position, int length) implements TrafficMeter.Metered {
         @Override

@@ -24,7 +24,7 @@ class CatalogTest {
     @BeforeEach
     void createDataset() {
         applyCommand(new MemberCommands.RegisterNodes(
-                List.of(new Registration(new NodeDescriptor("w", NodeRole.WORKER, "z", "h:1", "http://h"), 2))));
+                List.of(new Registration(new NodeDescriptor("w", NodeRole.WORKER, "z", "h:1", "http://h"), 2, null))));
         importChunks("first", 10, 5);
     }
 

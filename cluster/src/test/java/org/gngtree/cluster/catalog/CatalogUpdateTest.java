@@ -58,7 +58,7 @@ class CatalogUpdateTest {
         var descriptor = new NodeDescriptor("worker-" + index, NodeRole.WORKER, "zone", "host:1", "http://host");
         stateMachine.applyCommand(
                 1,
-                new LogEntry(1, 1L, new MemberCommands.RegisterNodes(List.of(new Registration(descriptor, 1))))
+                new LogEntry(1, 1L, new MemberCommands.RegisterNodes(List.of(new Registration(descriptor, 1, null))))
                         .toBytes());
     }
 }

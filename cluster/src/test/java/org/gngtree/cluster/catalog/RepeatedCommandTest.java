@@ -44,7 +44,8 @@ class RepeatedCommandTest {
     @Test
     void refusesAKeyWithAnotherDrainingChange() {
         fixture.applyCommand(new MemberCommands.RegisterNodes(Stream.of("a", "b")
-                .map(name -> new Registration(new NodeDescriptor(name, NodeRole.WORKER, "z", "h:1", "http://h"), 1))
+                .map(name ->
+                        new Registration(new NodeDescriptor(name, NodeRole.WORKER, "z", "h:1", "http://h"), 1, null))
                 .toList()));
 
         checkConflict(

@@ -105,6 +105,7 @@ class MemoryBudgetTest {
         fillShardCache();
         for (MemoryPool pool : List.of(MemoryPool.values()).reversed()) {
             while (pool != MemoryPool.SHARD_CACHE
+                    && pool != MemoryPool.MANIFEST_CACHE
                     && budget.openReservation(pool).tryResize(MEBIBYTE)) {
                 assertThat(sumUsage(MemoryBudget.Usage::reservedBytes)).isLessThanOrEqualTo(HEAP_BYTES / 8 * 7);
             }

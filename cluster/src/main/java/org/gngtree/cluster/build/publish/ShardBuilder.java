@@ -83,15 +83,24 @@ public final class ShardBuilder {
         results.findValue(request.shardIndex())
                 .filter(previous -> !store.checkBlob(previous.blob(), Scheduler.WorkClass.DISK))
                 .ifPresent(previous -> results.removeKeys(index -> index == request.shardIndex()));
+        long taskBytes = BuildSizing.estimateSubtreeBytes(
+                workspace.getInput().parameters(),
+                countRows(request),
+                workspace.getInput().dimension());
         ShardResult result = results.getValue(
                 request.shardIndex(),
-                () -> TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> buildShard(workspace, request)));
+                () -> TaskSlots.runInSlot(
+                        node, MemoryPool.BUILD_TASKS, taskBytes, () -> buildShard(workspace, request)));
         if (request.expectedBlob() != null) {
             return result;
         }
         Blob replicated =
                 recordStep(request, "Replicate", () -> selectPlan(workspace).replicateShard(request, result.blob()));
         return new ShardResult(replicated, result.summary());
+    }
+
+    private static long countRows(ShardRequest request) {
+        return request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
     }
 
     private ReplicationPlan selectPlan(Workspace workspace) {
@@ -111,10 +120,9 @@ public final class ShardBuilder {
         workspace.getValues().getLevels(job, request.levelCount());
         workspace.getValues().getShardMap(job);
         String name = job.key().getIndexName(request.shardIndex());
-        long rowCount = request.specs().stream().mapToLong(NodeSpec::rowCount).sum();
         long expectedBytes = BuildSizing.estimateIndexBytes(
                 workspace.getInput().parameters(),
-                rowCount,
+                countRows(request),
                 workspace.getInput().dimension());
         RowFilePlan plan = RowFilePlan.fromExecutionPlan(workspace.getInput().plan());
         try (TemporaryFile file = store.createTemporaryFile(expectedBytes);

@@ -82,15 +82,15 @@ final class SampleGathering implements TrainingPlan {
                 .mapToLong(treeNodeId -> estimateSampleBytes(tree, treeNodeId))
                 .sum();
         long workerCount = Math.max(1, node.peers().listAvailableWorkers().size());
-        long targetBytes = Math.min(totalBytes / workerCount, node.settings().maxSubtreeBytes() / 2);
+        long maxTaskBytes = BuildSizing.computeMaxTaskBytes(node);
+        long targetBytes = Math.min(totalBytes / workerCount, maxTaskBytes / 2);
         List<int[]> groups = new ArrayList<>();
         long groupBytes = 0;
         for (int start = 0, index = 0; index < treeNodeIds.size(); index++) {
             groupBytes += estimateSampleBytes(tree, treeNodeIds.get(index));
             if (groupBytes >= targetBytes
                     || index == treeNodeIds.size() - 1
-                    || groupBytes + estimateSampleBytes(tree, treeNodeIds.get(index + 1))
-                            > node.settings().maxSubtreeBytes()) {
+                    || groupBytes + estimateSampleBytes(tree, treeNodeIds.get(index + 1)) > maxTaskBytes) {
                 groups.add(treeNodeIds.subList(start, index + 1).stream()
                         .mapToInt(Integer::intValue)
                         .toArray());

@@ -1,6 +1,10 @@
 package org.gngtree.cluster.build.workspace;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.core.cells.CellFileWriter;
 import org.gngtree.core.gng.TreeParameters;
 
@@ -18,23 +22,35 @@ public final class BuildSizing {
 
     private BuildSizing() {}
 
-    /**
-     * Returns the largest subtree that one worker builds, which is also the target size of a shard.
-     *
-     * @param taskSlotCount the task slots of the smallest worker
-     */
+    /** Returns the largest subtree that one worker builds, which is also the target size of a shard. It suits the smallest worker. */
     public static long chooseSubtreeRowLimit(
-            ClusterSettings settings,
-            TreeParameters parameters,
-            long rowCount,
-            int dimension,
-            int workerCount,
-            int taskSlotCount) {
-        long share = computeShare(settings, rowCount, workerCount);
+            NodeContext node, TreeParameters parameters, long rowCount, int dimension) {
+        long share = computeShare(
+                node.settings(), rowCount, node.peers().listAvailableWorkers().size());
+        int taskSlotCount =
+                streamWorkers(node).mapToInt(Member::taskSlotCount).min().orElse(1);
         int shardCount = Math.max(MIN_SHARDS_PER_WORKER, SHARDS_PER_TASK_SLOT * taskSlotCount);
         long balancedLimit = Math.max(share / shardCount, Math.min(share / 2, PREFERRED_MIN_SUBTREE_ROW_COUNT));
-        long bytesPerRow = estimateRowBytes(1, dimension) + parameters.estimateTreeBytesPerRow(dimension);
-        return Math.max(parameters.leafSize(), Math.min(balancedLimit, settings.maxSubtreeBytes() / bytesPerRow));
+        long affordableLimit = computeMaxTaskBytes(node) / estimateSubtreeBytes(parameters, 1, dimension);
+        return Math.max(parameters.leafSize(), Math.min(balancedLimit, affordableLimit));
+    }
+
+    /** Returns the size of a task that fits a slot of every worker. The heap of {@code node} counts for a worker that has stated none. */
+    public static long computeMaxTaskBytes(NodeContext node) {
+        long defaultBytes = node.settings().maxSubtreeBytes();
+        return streamWorkers(node)
+                .mapToLong(worker -> Objects.requireNonNullElse(worker.maxSubtreeBytes(), defaultBytes))
+                .min()
+                .orElse(defaultBytes);
+    }
+
+    private static Stream<Member> streamWorkers(NodeContext node) {
+        return node.getCatalog().members().values().stream().filter(Member::acceptsData);
+    }
+
+    /** Returns the size of rows and their tree nodes in memory. */
+    public static long estimateSubtreeBytes(TreeParameters parameters, long rowCount, int dimension) {
+        return estimateRowBytes(rowCount, dimension) + rowCount * parameters.estimateTreeBytesPerRow(dimension);
     }
 
     /** Returns the size of rows and their ids in memory. */

@@ -10,8 +10,13 @@ public final class TaskSlots {
 
     /** Runs {@code task} once a slot of {@code pool} is free. */
     public static <T> T runInSlot(NodeContext node, MemoryPool pool, Supplier<T> task) {
+        return runInSlot(node, pool, 0, task);
+    }
+
+    /** Like {@link #runInSlot(NodeContext, MemoryPool, Supplier)}. A task that was sized for a larger worker takes its {@code taskBytes} instead. */
+    public static <T> T runInSlot(NodeContext node, MemoryPool pool, long taskBytes, Supplier<T> task) {
         long slotBytes = node.memory().getLimitBytes(pool) / node.getTaskSlotCount();
-        try (var _ = node.memory().reserveBytes(pool, slotBytes)) {
+        try (var _ = node.memory().reserveBytes(pool, Math.max(slotBytes, taskBytes))) {
             return task.get();
         }
     }

@@ -342,11 +342,7 @@ public final class ShardCache {
     /** Shrinking the reservation can start waiting searches, so the caller must not hold the monitor. */
     private void addResidentBytes(long byteCount) {
         residentBytes.addAndGet(byteCount);
-        long reportedBytes;
-        do {
-            reportedBytes = residentBytes.get();
-            reservation.forceResize(reportedBytes);
-        } while (reportedBytes != residentBytes.get());
+        reservation.followSize(residentBytes::get);
     }
 
     /** Keeps an index on the heap until it is closed, which must happen exactly once. */

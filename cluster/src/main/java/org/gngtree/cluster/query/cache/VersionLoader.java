@@ -85,7 +85,7 @@ public final class VersionLoader {
         for (Dataset dataset : catalog.datasets().values()) {
             dataset.findLatestVersion()
                     .ifPresent(version -> Tasks.tryAction(
-                            "Loading a manifest", () -> manifests.getManifest(catalog, version.buildId())));
+                            "Loading a manifest", () -> manifests.preloadManifest(catalog, version.buildId())));
         }
     }
 

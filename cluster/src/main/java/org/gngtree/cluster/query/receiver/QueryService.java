@@ -154,8 +154,8 @@ public final class QueryService {
             BuildKey build = pinned.catalog().getBuildKey(pinned.version().buildId());
             ManifestCache.LoadedManifest loaded = manifests
                     .findManifest(build)
-                    .orElseGet(
-                            () -> deadline.runWithDeadline(() -> manifests.getManifest(pinned.catalog(), build.id())));
+                    .orElseGet(() -> deadline.runWithDeadline(
+                            () -> manifests.getManifest(pinned.catalog(), build.id(), memory)));
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
                     node, routes, pinned.catalog(), build, nextRequestId.getAndIncrement(), deadline, memory);
             List<QueryProgress> results = new DistributedSearch(
