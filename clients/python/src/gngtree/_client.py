@@ -1,11 +1,12 @@
 """The connection to a cluster, and the operations that concern no single dataset."""
 
+import math
 import os
 import time
 from collections.abc import Callable, Sequence
 
 from ._dataset import Dataset
-from ._errors import BuildError
+from ._errors import BuildError, UnavailableError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
 from ._http import HttpSender
@@ -107,16 +108,22 @@ class Client:
             BuildError: The build failed or was cancelled.
             TimeoutError: `timeout` seconds have passed. The build continues.
         """
-        start_time = time.monotonic()
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        request = Request("GET", f"/builds/{build_id:d}", deadline=deadline)
         while True:
-            build = self.get_build(build_id)
+            try:
+                build = parse_build(self._caller.execute_request(request))
+            except UnavailableError as error:
+                if time.monotonic() < deadline:
+                    raise
+                raise TimeoutError(f"the state of build {build_id} is unknown after {timeout} s: {error}") from error
             if on_progress is not None:
                 on_progress(build)
             if build.state == "committed":
                 return build
             if build.state in ("failed", "cancelled"):
                 raise BuildError(build)
-            if timeout is not None and time.monotonic() - start_time >= timeout:
+            if time.monotonic() >= deadline:
                 reason = f": {build.waiting_reason}" if build.waiting_reason else ""
                 raise TimeoutError(f"build {build_id} is still {build.state} after {timeout} s{reason}")
             time.sleep(_BUILD_POLL_INTERVAL_SECONDS)

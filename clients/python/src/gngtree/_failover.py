@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from ._errors import ApiError, UnavailableError
-from ._http import ConnectionFailedError, HttpSender, NoReplyError
+from ._http import ConnectionFailedError, HttpSender, NoReplyError, UntrustedCertificateError
 from ._records import JsonObject
 from ._request import Request
 
@@ -49,6 +49,7 @@ class FailoverCaller:
         round_index = 0
         backoff_count = 0
         has_unanswered_attempt = False
+        untrusted_count = 0
         while True:
             failover_timeout = self._failover_timeout * 2 ** min(round_index, _MAX_TIMEOUT_DOUBLINGS)
             for step in range(endpoint_count):
@@ -62,8 +63,11 @@ class FailoverCaller:
                         has_unanswered_attempt |= isinstance(error, NoReplyError)
                     if self._current_index == index:
                         self._current_index = (index + 1) % endpoint_count
+                    untrusted_count += isinstance(error, UntrustedCertificateError)
+                    if round_index == 0 and untrusted_count == endpoint_count:
+                        raise ApiError("unauthenticated", error.detail) from error.__cause__
                     if reported_error is None:
-                        deadline = time.monotonic() + self._retry_timeout
+                        deadline = min(time.monotonic() + self._retry_timeout, request.deadline)
                     # A node's own explanation takes precedence over another node's missing reply.
                     if not isinstance(error, NoReplyError) or isinstance(reported_error, NoReplyError | None):
                         reported_error = error

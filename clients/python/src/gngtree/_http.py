@@ -19,6 +19,9 @@ _MAX_IDLE_CONNECTIONS_PER_NODE = 16
 # The share of the failover timeout that passes before each liveness probe.
 _PROBE_DELAY_SHARE = 0.25
 
+# Lets a healthy node answer a request whose deadline is near or past.
+_MIN_TIMEOUT_SECONDS = 2.0
+
 
 class NoReplyError(UnavailableError):
     """The node sent no complete reply."""
@@ -26,6 +29,10 @@ class NoReplyError(UnavailableError):
 
 class ConnectionFailedError(NoReplyError):
     """The connection was refused, or the host name was not resolved."""
+
+
+class UntrustedCertificateError(ConnectionFailedError):
+    """The node's certificate failed verification, so nothing was sent."""
 
 
 _LIVENESS_PROBE = Request("GET", "/node")
@@ -50,12 +57,13 @@ class HttpSender:
 
     def send_request(self, endpoint: str, request: Request, failover_timeout: float) -> JsonObject:
         """Returns the reply's JSON body, waiting for as long as the node answers probes within `failover_timeout`."""
-        deadline = time.monotonic() + self._request_timeout
-        response = self._start_exchange(endpoint, request, self._request_timeout)
+        timeout = min(self._request_timeout, max(request.deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
+        deadline = time.monotonic() + timeout
+        response = self._start_exchange(endpoint, request, timeout)
         probe_delay = failover_timeout * _PROBE_DELAY_SHARE
         while not wait([response], probe_delay).done:
             if time.monotonic() > deadline:
-                raise NoReplyError("unavailable", f"{endpoint}: no reply within {self._request_timeout} s")
+                raise NoReplyError("unavailable", f"{endpoint}: no reply within {timeout:g} s")
             probe = self._start_exchange(endpoint, _LIVENESS_PROBE, failover_timeout)
             probe_deadline = time.monotonic() + failover_timeout - probe_delay
             wait([response, probe], failover_timeout - probe_delay, return_when="FIRST_COMPLETED")
@@ -106,7 +114,7 @@ def _convert_failure(endpoint: str, error: urllib3.exceptions.HTTPError) -> ApiE
     # The certificate errors of the ssl module and of urllib3 both derive from ValueError.
     if isinstance(error, urllib3.exceptions.SSLError) and any(isinstance(cause, ValueError) for cause in error.args):
         advice = "set ca_certificate to the cluster's ca.pem, and use the node's host from cluster.json"
-        return ApiError("unauthenticated", f"{endpoint}: {error}; {advice}")
+        return UntrustedCertificateError("unavailable", f"{endpoint}: {error}; {advice}")
     if isinstance(error, urllib3.exceptions.NewConnectionError):
         return ConnectionFailedError("unavailable", f"{endpoint}: cannot connect: {error.__context__}")
     return NoReplyError("unavailable", f"{endpoint}: {error}")

@@ -1,6 +1,7 @@
 """A request of the HTTP API."""
 
 import json
+import math
 import operator
 import re
 import uuid
@@ -11,12 +12,13 @@ from ._records import JsonObject
 
 @dataclass(frozen=True)
 class Request:
-    """`path` is relative to /v1."""
+    """`path` is relative to /v1. No retry starts after the monotonic time `deadline`."""
 
     method: str
     path: str
     body: bytes | None = None
     headers: dict[str, str] = field(default_factory=dict)
+    deadline: float = math.inf
 
 
 def encode_json(fields: JsonObject) -> bytes:

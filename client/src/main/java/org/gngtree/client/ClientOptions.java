@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints base URLs of nodes, in order of preference
  * @param token the bearer token, if the cluster requires one
  * @param caCertificate a PEM file with the certificates to trust instead of the JDK's
- * @param requestTimeout the limit for one attempt; generate, verify and scan have none unless retries are off
+ * @param requestTimeout the limit for one attempt. That of a load, digest, generation,
+ *     verification or scan counts from when the node last confirmed that it is serving the call.
  * @param failoverTimeout how long a node may answer neither a request nor a liveness probe before the next is tried
  * @param retryTimeout how long after its first failure a call is still retried; zero turns retries off
  */
@@ -73,7 +74,7 @@ public record ClientOptions(
      * {@link java.io.IOException} as its cause; an error that a node sent has no cause.
      */
     public ClientOptions withSingleAttempt(Duration timeout) {
-        return withRequestTimeout(timeout).withRetryTimeout(Duration.ZERO);
+        return withRequestTimeout(timeout).withFailoverTimeout(Duration.ZERO).withRetryTimeout(Duration.ZERO);
     }
 
     /** Omits the token. */

@@ -38,6 +38,7 @@ public final class DatasetImport implements AutoCloseable {
 
     private long addedRowCount;
     private int chunkCount;
+    private boolean isFinished;
     private boolean committed;
 
     private DatasetImport(GngTreeClient client, ImportSession session, int dimension) {
@@ -62,8 +63,12 @@ public final class DatasetImport implements AutoCloseable {
      * busy.
      *
      * @throws ApiException if a value is not finite, or an earlier upload failed
+     * @throws IllegalStateException after {@link #commitRows} or {@link #close}
      */
     public void addRows(float[] values, int rowCount) {
+        if (isFinished) {
+            throw new IllegalStateException("import " + session.id() + " takes no rows after commitRows or close");
+        }
         int valueCount = Math.multiplyExact(rowCount, dimension);
         checkValues(values, valueCount);
         int offset = 0;
@@ -80,6 +85,7 @@ public final class DatasetImport implements AutoCloseable {
 
     /** Waits for the uploads and appends all rows to the dataset atomically. */
     public DatasetStatus commitRows() {
+        isFinished = true;
         if (chunk.position() > 0) {
             startUpload();
         }
@@ -92,6 +98,7 @@ public final class DatasetImport implements AutoCloseable {
 
     @Override
     public void close() {
+        isFinished = true;
         keepaliveTimer.shutdownNow();
         uploader.close();
         if (!committed) {

@@ -152,9 +152,14 @@ final class FailoverCaller {
         Duration failoverTimeout = options.failoverTimeout().multipliedBy(1L << Math.min(round, MAX_TIMEOUT_DOUBLINGS));
         HttpResponse<byte[]> response;
         try {
-            response = options.retryTimeout().isZero()
-                    ? sender.sendOnce(endpoint, call)
-                    : sender.sendWithProbes(endpoint, call, failoverTimeout);
+            if (!options.retryTimeout().isZero()) {
+                response = sender.sendWithProbes(endpoint, call, failoverTimeout);
+            } else if (call.longRunning() && !failoverTimeout.isZero()) {
+                // No other attempt follows, so a silent node gets the whole request timeout.
+                response = sender.sendWithProbes(endpoint, call, options.requestTimeout());
+            } else {
+                response = sender.sendOnce(endpoint, call);
+            }
         } catch (IOException exception) {
             if (!Responses.isConnectionFailure(exception)) {
                 clusterReached.set(true);

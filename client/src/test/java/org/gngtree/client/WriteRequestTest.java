@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.client.FakeNode.Reply;
 import org.junit.jupiter.api.AutoClose;
@@ -90,6 +93,33 @@ class WriteRequestTest {
 
         List<String> requestIds = listHeaders(node, ApiHeaders.REQUEST_ID);
         assertThat(requestIds).hasSizeGreaterThan(1).containsOnly(requestIds.get(0));
+    }
+
+    @Test
+    void longCallWithoutRetriesOutlastsTheRequestTimeout() throws IOException {
+        cluster.addNode(request -> {
+                    Thread.sleep(4000);
+                    return new Reply(200, "");
+                })
+                .reportActivity(true);
+
+        cluster.createClient(options ->
+                        options.withRequestTimeout(Duration.ofSeconds(3)).withRetryTimeout(Duration.ZERO))
+                .loadFiles(1, LOAD);
+    }
+
+    @Test
+    void importRefusesRowsAfterItsCommit() throws IOException {
+        cluster.addNode(request -> Reply.createSuccess(
+                request.line().endsWith("/imports")
+                        ? new ImportSession(1, 10, true, false, List.of(), List.of())
+                        : new DatasetStatus("d", 1, 0, 2, List.of(), false, List.of(), 1)));
+
+        try (DatasetImport rows = DatasetImport.begin(cluster.createClient(), "d", new ImportRequest(1, 0))) {
+            rows.commitRows();
+
+            assertThatThrownBy(() -> rows.addRows(new float[1], 1)).hasMessageContaining("takes no rows");
+        }
     }
 
     private static List<String> listHeaders(FakeNode node, String name) {
