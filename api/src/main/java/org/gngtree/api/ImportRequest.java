@@ -27,8 +27,8 @@ public record ImportRequest(
         @Nullable Boolean normalized,
         @Nullable Boolean resumable) {
     public static final int MAX_FILE_COUNT = 10_000;
-    /** The upper limit of the JSON form of this request and of a {@link LoadRequest}. */
-    public static final int MAX_JSON_BYTES = 4 << 20;
+    /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
+    public static final int MAX_JSON_BYTES = 32 << 20;
 
     /** An import is idle after this time without a chunk or a keepalive, which is a repetition of this request. */
     public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);

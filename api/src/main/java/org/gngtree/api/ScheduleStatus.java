@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastDueTime the due time for which {@code lastBuild} was queued
  * @param failed whether the most recent run that has finished failed
  * @param overdue whether a run is unfinished {@code overdueAfterSeconds} after its due time
- * @param warning why upcoming due times will not run, after the wall clock was set back
+ * @param warning why the stored definition cannot run
  */
 public record ScheduleStatus(
         String dataset,

@@ -1,22 +1,36 @@
 package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ChunkLabels;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.api.LoadRequest;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.storage.ContentDigest;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.AfterAll;
@@ -87,6 +101,46 @@ class ImportRecoveryIT {
                 .assertSuccess();
 
         assertThat(client.getDataset("repeated").rowCount()).isEqualTo(2);
+    }
+
+    @Test
+    void acceptsTheMaximumNumberOfNamesOfTheMaximumLength() {
+        Map<String, String> fingerprints = createFingerprints(index -> "/%01023d".formatted(index));
+        long importId = client.beginImport("names", new ImportRequest(1, 0, null, fingerprints, null), null)
+                .id();
+        List<LoadRequest.SourceFile> files = fingerprints.keySet().stream()
+                .map(name -> new LoadRequest.SourceFile(name, name, "0".repeat(64), 0))
+                .toList();
+
+        client.loadFiles(importId, new LoadRequest(files, null, null, null, null, null, null, null, null, null, null));
+
+        client.abortImport(importId);
+    }
+
+    @Test
+    void refusesNamesThatDoNotFitALogEntry() {
+        Random random = new Random(1);
+        Map<String, String> fingerprints = createFingerprints(_ -> new BigInteger(4000, random).toString(16));
+
+        assertThatThrownBy(() -> client.beginImport("names", new ImportRequest(1, 0, null, fingerprints, null), null))
+                .hasMessageContaining("import fewer files");
+    }
+
+    @Test
+    void acceptsAFullChunkOfLabelsThatJsonEscapes() {
+        ImportSession session = client.beginImport("escaped", new ImportRequest(1, 8 * 32_000, true, null, null), null);
+        assertThat(session.maxChunkRowCount()).isEqualTo(32_000);
+        String label = "\"\\\n\0".repeat(ChunkLabels.MAX_LABEL_BYTES / 4);
+
+        client.uploadLabels(session.id(), 0, Collections.nCopies(session.maxChunkRowCount(), label));
+
+        client.abortImport(session.id());
+    }
+
+    private static Map<String, String> createFingerprints(IntFunction<String> nameFunction) {
+        return IntStream.range(0, ImportRequest.MAX_FILE_COUNT)
+                .mapToObj(nameFunction)
+                .collect(Collectors.toMap(Function.identity(), ContentDigest::digestText));
     }
 
     private static void deleteFirstChunk() {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.gngtree.api.BuildState;
+import org.gngtree.api.ScheduleRequest;
+import org.gngtree.api.ScheduleStatus;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.simulation.cluster.ClusterListener;
@@ -20,6 +22,7 @@ import org.gngtree.simulation.workload.ScheduleClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails leaders and moves their clocks around the due times of a schedule that runs every five minutes. */
 class ScheduleTest {
@@ -79,19 +82,40 @@ class ScheduleTest {
     }
 
     @Test
-    void neitherRepeatsNorSuppressesRunsWhenAllClocksJump() {
+    void runsEachDueTimeThatTheClocksPassWhenTheyJump() {
         runWithSchedule(dueTime -> {
             sleepUntil(dueTime.plus(RECOVERY_TIME));
             jumpClocks(Duration.ofDays(400));
             jumpClocks(Duration.ofDays(-400));
             jumpClocks(PERIOD);
-            assertThat(schedule.getStatus().warning()).contains(dueTime.plus(PERIOD) + " is skipped");
+            assertThat(schedule.getStatus().nextDueTime()).isEqualTo(dueTime.plus(PERIOD));
             sleepUntil(dueTime.plus(PERIOD.multipliedBy(2)).plus(RECOVERY_TIME));
             assertCommittedRuns(
                     dueTime,
                     dueTime.plus(Duration.ofDays(400)),
+                    // The return from the past, and then the early and the punctual run.
+                    dueTime,
+                    dueTime.plus(PERIOD),
                     dueTime.plus(PERIOD),
                     dueTime.plus(PERIOD.multipliedBy(2)));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-5, 5})
+    void ignoresTheClockOfTheNodeThatReceivesTheSchedule(int offsetHours) {
+        scripted.runScenario(() -> {
+            scripted.importer.appendRows(300);
+            SimulatedNode receiver = cluster.getNode("worker-0");
+            receiver.getMachine()
+                    .setWallClockOffset(Duration.ofHours(offsetHours).toMillis());
+            ScheduleRequest request = new ScheduleRequest("*/5 * * * *", null, null, null);
+            Instant now = Instant.ofEpochMilli(cluster.getClientProcess().getEpochMillis());
+
+            ScheduleStatus status = scripted.client.callNode(
+                    receiver, api -> api.setSchedule(scripted.dataset.getName(), request, null));
+
+            assertThat(status.nextDueTime()).isBetween(now, now.plus(PERIOD));
         });
     }
 

@@ -23,9 +23,9 @@ public record Schedule(
     }
 
     /**
-     * Which due times have run, and which one runs next.
+     * The due time that runs next.
      *
-     * @param completedRanges series of consecutive due times that have run, the most recently extended one last
+     * @param completedRanges the due times that have run, in entries and snapshots up to catalog format 4; unused
      */
     public record Timeline(long nextDueEpochMillis, List<Range> completedRanges) {}
 

@@ -16,6 +16,7 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.RowSchema;
@@ -37,6 +38,9 @@ public final class ImportService {
 
     private static final int MAX_FINGERPRINT_LENGTH = 128;
     private static final int MAX_COLUMN_NAME_LENGTH = 1024;
+    /** Leaves a margin below the largest entry of the replicated log. */
+    private static final int MAX_COMPRESSED_REQUEST_BYTES = 3 << 20;
+
     private final NodeContext node;
     private final CatalogClient catalogClient;
     private final ImportChecker checker;
@@ -51,6 +55,13 @@ public final class ImportService {
     public ImportSession beginImport(String dataset, ImportRequest request, String key, String requestId) {
         String parameters = "an import of dimension " + request.dimension();
         ImportCommands.BeginImport command = createCommand(dataset, request, key, parameters);
+        int compressedBytes = new LogEntry(0, null, command).toBytes().length;
+        if (compressedBytes > MAX_COMPRESSED_REQUEST_BYTES) {
+            throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the file names and fingerprints take " + compressedBytes + " bytes when compressed; the limit is "
+                            + MAX_COMPRESSED_REQUEST_BYTES + ", so import fewer files at a time");
+        }
         RowSchema schema = command.options().schema();
         Import opened = openImport(
                 ClientRequest.create(

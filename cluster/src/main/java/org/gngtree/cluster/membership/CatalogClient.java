@@ -75,6 +75,11 @@ public final class CatalogClient {
         return replica.getCatalog();
     }
 
+    /** Has {@code listener}, which must not block, called with each catalog before the replica moves to it. */
+    public void addListener(Consumer<Catalog> listener) {
+        replica.addListener(listener);
+    }
+
     CatalogReplica getReplica() {
         return replica;
     }

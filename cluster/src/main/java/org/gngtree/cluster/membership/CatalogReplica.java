@@ -1,7 +1,10 @@
 package org.gngtree.cluster.membership;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
@@ -20,6 +23,7 @@ final class CatalogReplica {
 
     private final CatalogLog log = new CatalogLog(MAX_RECENT_BYTES);
     private final HistoryMarker historyMarker;
+    private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
 
     CatalogReplica(HistoryMarker historyMarker) {
         this.historyMarker = historyMarker;
@@ -31,6 +35,10 @@ final class CatalogReplica {
 
     CompletableFuture<Boolean> getNextChange() {
         return log.getNextChange();
+    }
+
+    void addListener(Consumer<Catalog> listener) {
+        listeners.add(listener);
     }
 
     /** The first call reads the disk, so it must precede the synchronized methods. */
@@ -53,6 +61,7 @@ final class CatalogReplica {
                             + applied.epoch());
         }
         historyMarker.setHistory(new AppliedRevision(epoch, updated.findPosition()));
+        listeners.forEach(listener -> listener.accept(updated));
         log.recordUpdate(base, update, updated);
     }
 

@@ -37,6 +37,8 @@ public final class RowServices {
         cellFiles = new OpenFiles<>(disk, store);
         indexFiles = new OpenFiles<>(disk, store);
         recentCatalogs = new RecentCatalogs(node.scheduler());
+        // A version may be retired before the next periodic call of recordVersions.
+        node.catalogClient().addListener(recentCatalogs::recordVersions);
         inputRows = new InputRows(node, recentCatalogs);
         new ChunkRowService(node, store, chunkFiles).registerHandlers();
     }

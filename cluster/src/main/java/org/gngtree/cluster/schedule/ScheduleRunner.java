@@ -43,7 +43,8 @@ public final class ScheduleRunner {
         boolean isDeferred = due != null
                 && schedule.lastRun() != null
                 && catalog.isOwnerActive(schedule.lastRun().buildId());
-        if (isDeferred || step.timeline().equals(schedule.timeline())) {
+        if (isDeferred
+                || step.timeline().nextDueEpochMillis() == schedule.timeline().nextDueEpochMillis()) {
             return;
         }
         leadership.commitCommand(

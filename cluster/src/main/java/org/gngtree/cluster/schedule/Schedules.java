@@ -98,11 +98,8 @@ public final class Schedules {
     /** An invalid stored definition, such as a time zone that this JDK lacks, must not fail the list of all schedules. */
     private static @Nullable String findWarning(Schedule schedule, long nowEpochMillis) {
         try {
-            return new RunPlanner(schedule.definition())
-                    .findSkippedTime(schedule.timeline(), nowEpochMillis)
-                    .map(skipped -> "the due time " + skipped + " is skipped because a wall clock has passed it before;"
-                            + " if this clock is right, delete the schedule and set it again")
-                    .orElse(null);
+            new RunPlanner(schedule.definition()).createTimeline(nowEpochMillis);
+            return null;
         } catch (ApiException error) {
             return "the schedule does not run until it is set again: " + error.getMessage();
         }

@@ -23,7 +23,7 @@ class RunPlannerTest {
     @Test
     void runsEachDueTimeOnceInConstantSpace() {
         assertThat(advanceClock(0.9, 1, 1, 1.1, 2.1, 2.9, 3)).containsExactly(1L, 2L, 3L);
-        assertThat(timeline.completedRanges()).hasSize(1);
+        assertThat(timeline.completedRanges()).isEmpty();
     }
 
     @Test
@@ -33,28 +33,32 @@ class RunPlannerTest {
 
     @Test
     void resumesAfterAJumpFarAheadAndBack() {
-        assertThat(advanceClock(1, 400.5, 1.5, 400.5, 1.6, 2, 3)).containsExactly(1L, 400L, 2L, 3L);
+        assertThat(advanceClock(1, 400.5, 1.5, 1.6, 2, 3)).containsExactly(1L, 400L, 2L, 3L);
     }
 
     @Test
-    void reportsAndSkipsADueTimeThatRanEarly() {
-        assertThat(advanceClock(1.01, 0.97)).containsExactly(1L);
-        assertThat(planner.findSkippedTime(timeline, toEpochMillis(0.97)))
-                .contains(Instant.ofEpochMilli(toEpochMillis(1)));
-        assertThat(timeline.nextDueEpochMillis()).isEqualTo(toEpochMillis(2));
-
-        assertThat(advanceClock(1, 1.5, 2)).containsExactly(2L);
-        assertThat(planner.findSkippedTime(timeline, toEpochMillis(2))).isEmpty();
+    void runsTheDueTimesAgainThatRanEarly() {
+        assertThat(advanceClock(1.01, 2.01, 0.97)).containsExactly(1L, 2L);
+        assertThat(timeline.nextDueEpochMillis()).isEqualTo(toEpochMillis(1));
+        assertThat(advanceClock(1, 1.5, 2, 2.5)).containsExactly(1L, 2L);
     }
 
     @Test
-    void repeatsNothingAfterAJumpBackAndAhead() {
-        assertThat(advanceClock(-400.5, 0.6, 1, 2, 0.7, 1, 2, -400.5, 2.5, 3)).containsExactly(1L, 2L, 3L);
+    void repeatsNothingAfterAJumpBackThatCrossesNoDueTime() {
+        assertThat(advanceClock(1, 2.9, 2.1, 2.9, 3)).containsExactly(1L, 2L, 3L);
     }
 
     @Test
-    void catchesUpWhenTheLatestDueTimeOfAnOutageRanEarly() {
-        assertThat(advanceClock(5.1, 0.6, 1, 5.5, 6)).containsExactly(5L, 1L, 4L, 6L);
+    void catchesUpWhenAllDueTimesOfAnOutageRanEarly() {
+        assertThat(advanceClock(1, 2, 3, 0.6, 3.5, 4)).containsExactly(1L, 2L, 3L, 3L, 4L);
+    }
+
+    @Test
+    void runsTheDueTimesThatAStoredTimelineHasUsedUp() {
+        timeline = new Schedule.Timeline(
+                toEpochMillis(6), List.of(new Schedule.Range(toEpochMillis(0), toEpochMillis(5))));
+
+        assertThat(advanceClock(0.6, 1, 2)).containsExactly(1L, 2L);
     }
 
     @Test

@@ -66,9 +66,9 @@ final class RequestBody {
         try {
             if (contentLength < 0) {
                 // readAllBytes collects blocks and then copies them.
-                return openStream(limitBytes, 2, memoryTimeout).readAllBytes();
+                return openStream(limitBytes, 2, memoryTimeout, null).readAllBytes();
             }
-            var stream = new DataInputStream(openStream(limitBytes, 1, memoryTimeout));
+            var stream = new DataInputStream(openStream(limitBytes, 1, memoryTimeout, null));
             byte[] bytes = new byte[(int) contentLength];
             stream.readFully(bytes);
             return bytes;
@@ -80,7 +80,8 @@ final class RequestBody {
     <T> T readJson(Class<T> type, int limitBytes) {
         try {
             T value = type == ChunkLabels.class
-                    ? LABEL_MAPPER.readValue(openStream(limitBytes, LABEL_COPY_COUNT, UPLOAD_WAIT), type)
+                    ? LABEL_MAPPER.readValue(
+                            openStream(limitBytes, LABEL_COPY_COUNT, UPLOAD_WAIT, new UnescapedSize()), type)
                     : parseJson(readBytes(limitBytes, RequestMemory.MAX_WAIT), type);
             if (value == null) {
                 throw createInvalid("the document must be a JSON object, not null", null);
@@ -119,10 +120,14 @@ final class RequestBody {
         return byteCount;
     }
 
-    /** Returns the body as a stream that counts {@code copyCount} bytes of memory for each byte. */
-    private InputStream openStream(int limitBytes, int copyCount, Duration memoryTimeout) {
-        checkSize(contentLength, limitBytes);
-        memory.reserveAhead(Math.max(0, contentLength) * copyCount, memoryTimeout);
+    /**
+     * Returns the body as a stream that counts {@code copyCount} bytes of memory for each of its first {@code limitBytes}.
+     * With {@code unescapedSize}, the limit applies to that size, which bounds what a streaming parser keeps.
+     */
+    private InputStream openStream(
+            int limitBytes, int copyCount, Duration memoryTimeout, @Nullable UnescapedSize unescapedSize) {
+        checkSize(unescapedSize == null ? contentLength : contentLength / UnescapedSize.MAX_ESCAPE_BYTES, limitBytes);
+        memory.reserveAhead((long) Math.clamp(contentLength, 0, limitBytes) * copyCount, memoryTimeout);
         return new InputStream() {
             private long totalBytes;
 
@@ -137,9 +142,14 @@ final class RequestBody {
                 try {
                     int byteCount = pace.timeTransfer(() -> input.read(destination, offset, length));
                     if (byteCount > 0) {
+                        long countedBytes = Math.clamp(limitBytes - totalBytes, 0, byteCount);
                         totalBytes += byteCount;
-                        checkSize(totalBytes, limitBytes);
-                        memory.addBytes((long) byteCount * copyCount);
+                        checkSize(
+                                unescapedSize == null
+                                        ? totalBytes
+                                        : unescapedSize.addBytes(destination, offset, byteCount),
+                                limitBytes);
+                        memory.addBytes(countedBytes * copyCount);
                     }
                     return byteCount;
                 } catch (IOException exception) {

@@ -2,8 +2,10 @@ package org.gngtree.simulation.check;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
@@ -12,13 +14,20 @@ import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 
-/** Watches the committed log for the builds that a schedule queues, and checks that each due time has at most one. */
+/**
+ * Watches the committed log for the builds that a schedule queues. A due time must not have a second one, unless a
+ * leader's clock has been before it since the first.
+ */
 public final class ScheduleMonitor implements ClusterListener {
     private final SimulatedCluster cluster;
     private final BuildHistory buildHistory;
     private final DatasetHistory dataset;
     private final BuildRequest request;
     private final List<Instant> dueTimes = new ArrayList<>();
+
+    /** The due times that have run, and that no later reading of a leader's clock has preceded. */
+    private final Set<Instant> passedDueTimes = new HashSet<>();
+
     private long lastId;
 
     /** Creates a monitor for a schedule of {@code dataset} that builds with {@code request}. */
@@ -39,13 +48,16 @@ public final class ScheduleMonitor implements ClusterListener {
     @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
         Catalog catalog = cluster.getCommittedCatalog();
+        if (committed && command instanceof ScheduleCommands.AdvanceSchedule advance) {
+            passedDueTimes.removeIf(Instant.ofEpochMilli(advance.submitEpochMillis())::isBefore);
+        }
         if (catalog.lastId() > lastId
                 && command instanceof ScheduleCommands.AdvanceSchedule advance
                 && advance.dataset().equals(dataset.getName())) {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
             cluster.getTrace()
                     .require(
-                            !dueTimes.contains(dueTime),
+                            passedDueTimes.add(dueTime),
                             "schedule-once",
                             () -> dueTime + " runs again after " + dueTimes);
             dueTimes.add(dueTime);
