@@ -51,7 +51,7 @@ final class SourceReader {
     /** Returns the file at {@code location} if this worker may read it and sees {@code revision}. */
     InputFile describeFile(String location, @Nullable String revision, @Nullable S3Access s3Access) {
         InputFile input = runRead(() -> allowedSources.describeFile(location, s3Access));
-        if (revision != null && !revision.equals(input.getRevision())) {
+        if (revision != null && !input.hasRevision(revision)) {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     location + " has " + input.getRevision() + " on " + node.getName() + ", but the client saw "

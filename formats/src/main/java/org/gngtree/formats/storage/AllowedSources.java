@@ -60,8 +60,9 @@ public record AllowedSources(List<SharedDirectory> directories, List<String> s3E
             // The parent comes first, so that a hung mount affects only links that leave their directory.
             for (SharedDirectory directory :
                     Stream.concat(parent.stream(), directories.stream()).toList()) {
-                if (directory.containsRealPath(realPath)) {
-                    return directory.describeFile(path);
+                Optional<InputFile> file = directory.findFile(path, realPath);
+                if (file.isPresent()) {
+                    return file.get();
                 }
             }
         }

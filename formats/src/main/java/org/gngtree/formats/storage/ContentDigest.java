@@ -39,6 +39,9 @@ public final class ContentDigest {
                     digest.update(buffer.flip());
                 }
             }
+            if (!file.isUnchanged()) {
+                throw new IOException(file.getLocation() + ": was modified while it was being read");
+            }
             return digest.digest();
         }
     }

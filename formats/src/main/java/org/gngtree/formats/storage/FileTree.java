@@ -11,7 +11,8 @@ interface FileTree {
 
     /**
      * Returns the sorted paths, relative to {@code directory}, of at least the files that start with {@code namePrefix}
-     * and are at most {@code depth} levels below it.
+     * and are at most {@code depth} levels below it. A directory at that level appears either with a final slash or
+     * through its files.
      */
     List<String> listFiles(String directory, String namePrefix, int depth) throws IOException;
 

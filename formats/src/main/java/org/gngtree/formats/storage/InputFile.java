@@ -11,8 +11,18 @@ public interface InputFile {
     /** Returns the location in a form that does not depend on the working directory. */
     String getAbsoluteLocation();
 
-    /** Returns a text that changes with the contents: the size and the modification time or entity tag. */
+    /** Returns the absolute location without symbolic links. */
+    default String getRealLocation() {
+        return getAbsoluteLocation();
+    }
+
+    /** Returns a text that changes with the contents: the size, the modification time or entity tag, and the target of links. */
     String getRevision();
+
+    /** Returns whether this is the file whose {@link #getRevision} was {@code revision}, possibly on another machine. */
+    default boolean hasRevision(String revision) {
+        return getRevision().equals(revision);
+    }
 
     /** Returns whether all reads so far have seen the revision that {@link #getRevision} returns. */
     boolean isUnchanged() throws IOException;

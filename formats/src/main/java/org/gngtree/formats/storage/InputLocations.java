@@ -1,15 +1,23 @@
 package org.gngtree.formats.storage;
 
 import java.io.IOException;
-import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * exists is never a pattern.
  */
 public final class InputLocations {
-    /** Brackets around one letter or digit, and braces without a comma, offer no choice, so they are part of a name. */
-    private static final String LITERAL_BRACKET = "(?=\\[\\w]|\\{[^,{}]*})";
-
-    private static final Pattern GLOB_CHARACTER = Pattern.compile("(?!" + LITERAL_BRACKET + ")[*?\\[{]");
     /** Hidden files, the lock files of spreadsheets, and the marker and temporary files of Spark. */
     private static final Pattern HIDDEN_PATH = Pattern.compile("(^|/)([._]|~\\$)");
 
@@ -53,7 +57,36 @@ public final class InputLocations {
             }
             files.addAll(matches);
         }
-        return files;
+        return omitAliases(files);
+    }
+
+    /**
+     * Of the paths that lead to one file, keeps the one with the fewest symbolic links. A file that is named twice by that
+     * path is read twice.
+     */
+    private List<InputFile> omitAliases(List<InputFile> files) {
+        Map<String, String> locationsByTarget = files.stream()
+                .collect(Collectors.toMap(
+                        InputFile::getRealLocation,
+                        InputFile::getAbsoluteLocation,
+                        BinaryOperator.minBy(Comparator.comparingLong(InputLocations::countLinks))));
+        Map<Boolean, List<InputFile>> filesBySelection = files.stream()
+                .collect(Collectors.partitioningBy(
+                        file -> file.getAbsoluteLocation().equals(locationsByTarget.get(file.getRealLocation()))));
+        reportPaths(
+                "omitted symbolic links to other files of the command",
+                filesBySelection.getOrDefault(false, List.of()).stream()
+                        .map(InputFile::getLocation)
+                        .toList());
+        return filesBySelection.getOrDefault(true, List.of());
+    }
+
+    private static long countLinks(String location) {
+        return isS3Location(location)
+                ? 0
+                : Stream.iterate(Path.of(location), Objects::nonNull, Path::getParent)
+                        .filter(Files::isSymbolicLink)
+                        .count();
     }
 
     static S3Client createClient(String location, @Nullable S3Access s3Access) throws IOException {
@@ -69,9 +102,11 @@ public final class InputLocations {
         }
         String directory = location.isEmpty() || location.endsWith("/") ? location : location + "/";
         if (tree.isDirectory(directory)) {
-            return expandDirectory(tree, directory);
+            Selection selection = new Selection();
+            tree.listFiles(directory, "", Integer.MAX_VALUE).forEach(path -> addDirectoryEntry(selection, path));
+            return describeFiles(tree, directory, selection);
         }
-        Matcher glob = GLOB_CHARACTER.matcher(location);
+        Matcher glob = Glob.SPECIAL_CHARACTER.matcher(location);
         while (glob.find()) {
             int nameEnd = location.indexOf('/', glob.start());
             if (nameEnd < 0 || !tree.isDirectory(location.substring(0, nameEnd + 1))) {
@@ -79,66 +114,90 @@ public final class InputLocations {
                 return expandGlob(
                         tree,
                         location.substring(0, patternOffset),
-                        location.substring(patternOffset),
+                        new Glob(location.substring(patternOffset)),
                         location.substring(patternOffset, glob.start()));
             }
         }
         return List.of(tree.describeFile(location));
     }
 
-    private List<InputFile> expandDirectory(FileTree tree, String directory) throws IOException {
-        List<String> selectedPaths = new ArrayList<>();
-        List<String> omittedPaths = new ArrayList<>();
-        for (String path : tree.listFiles(directory, "", Integer.MAX_VALUE)) {
-            if (isVisible(path) && isVectorFile.test(path)) {
-                selectedPaths.add(path);
-            } else if (isVisible(path) || isVectorFile.test(path)) {
-                omittedPaths.add(path);
+    /** A matching directory stands for its files, as it does if the shell expands the pattern. */
+    private List<InputFile> expandGlob(FileTree tree, String directory, Glob glob, String namePrefix)
+            throws IOException {
+        Selection selection = new Selection();
+        Set<String> matchingDirectories = new TreeSet<>();
+        for (String path : tree.listFiles(directory, namePrefix, glob.getDepth())) {
+            if (!glob.matchesFile(path)) {
+                glob.findDirectory(path).ifPresent(matchingDirectories::add);
+            } else if (isVisible(path)) {
+                selection.selectedPaths.add(path);
+            } else if (isVectorFile.test(path)) {
+                selection.omittedPaths.add(path);
             }
         }
-        List<InputFile> files = describeFiles(tree, directory, selectedPaths);
-        for (String path : omittedPaths) {
-            if (isVisible(path) && DataFiles.resemblesData(tree, directory + path)) {
-                throw new IOException(
-                        directory + path + ": appears to hold data, but the import of a directory does not read"
-                                + " files with its extension; convert or move it, or select the files by name or with a glob such as '"
-                                + directory + "**.csv'");
+        for (String match : matchingDirectories) {
+            if (isVisible(match)) {
+                tree.listFiles(directory + match, "", Integer.MAX_VALUE).stream()
+                        .map(path -> match + path)
+                        .filter(path -> !selection.selectedPaths.contains(path))
+                        .forEach(path -> addDirectoryEntry(selection, path));
+            } else {
+                selection.omittedPaths.add(match);
             }
         }
-        if (!omittedPaths.isEmpty()) {
-            messages.accept(directory + ": omitted files that are hidden or are not vector files ("
-                    + omittedPaths.size() + "): "
-                    + String.join(
-                            ", ",
-                            omittedPaths.stream().limit(MAX_LISTED_FILE_COUNT).toList())
-                    + (omittedPaths.size() > MAX_LISTED_FILE_COUNT ? ", ..." : ""));
+        return describeFiles(tree, directory, selection);
+    }
+
+    private void addDirectoryEntry(Selection selection, String path) {
+        if (isVisible(path) && isVectorFile.test(path)) {
+            selection.selectedPaths.add(path);
+        } else if (isVisible(path) || isVectorFile.test(path)) {
+            selection.omittedPaths.add(path);
         }
-        return files;
     }
 
-    private static List<InputFile> expandGlob(FileTree tree, String directory, String pattern, String namePrefix)
-            throws IOException {
-        int depth =
-                pattern.contains("**") ? Integer.MAX_VALUE : Path.of(pattern).getNameCount();
-        PathMatcher matcher = FileSystems.getDefault()
-                .getPathMatcher("glob:" + pattern.replaceAll("(?<!\\\\)" + LITERAL_BRACKET, "\\\\"));
-        List<String> paths = tree.listFiles(directory, namePrefix, depth).stream()
-                .filter(path -> isVisible(path) && matcher.matches(Path.of(path)))
-                .toList();
-        return describeFiles(tree, directory, paths);
-    }
-
-    private static List<InputFile> describeFiles(FileTree tree, String directory, List<String> paths)
-            throws IOException {
+    private List<InputFile> describeFiles(FileTree tree, String directory, Selection selection) throws IOException {
         List<InputFile> files = new ArrayList<>();
-        for (String path : paths) {
+        for (String path : selection.selectedPaths) {
             files.add(tree.describeFile(directory + path));
         }
         TableFormats.checkNotInTable(tree, files);
+        for (String path : selection.omittedPaths) {
+            checkOmission(tree, directory, path);
+        }
+        reportPaths(directory + ": omitted files that are hidden or are not vector files", selection.omittedPaths);
         return files;
+    }
+
+    private static void checkOmission(FileTree tree, String directory, String path) throws IOException {
+        // Spark's temporary rows are in directories that start with _, and its files with such names hold no rows.
+        boolean isHiddenOnlyByUnderscore = isVisible(path.replaceFirst("(^|/)_(?=[^/]*$)", "$1-"));
+        if (isHiddenOnlyByUnderscore && DataFiles.resemblesData(tree, directory + path)) {
+            throw new IOException(directory + path + ": appears to hold data, but "
+                    + (isVisible(path)
+                            ? "the import of a directory does not read files with its extension; convert or move it, or select the files by name or with a glob such as '"
+                                    + directory + "**.csv'"
+                            : "its name starts with _, which directories and globs omit; rename or move it, or exclude it with a glob such as '"
+                                    + directory + "**/[!_]*.csv'"));
+        }
+    }
+
+    private void reportPaths(String description, Collection<String> paths) {
+        if (!paths.isEmpty()) {
+            messages.accept(description + " (" + paths.size() + "): "
+                    + String.join(
+                            ", ", paths.stream().limit(MAX_LISTED_FILE_COUNT).toList())
+                    + (paths.size() > MAX_LISTED_FILE_COUNT ? ", ..." : ""));
+        }
     }
 
     private static boolean isVisible(String relativePath) {
         return !HIDDEN_PATH.matcher(relativePath).find();
+    }
+
+    /** The sorted, relative paths of one directory or glob. */
+    private static final class Selection {
+        final Set<String> selectedPaths = new TreeSet<>();
+        final Set<String> omittedPaths = new TreeSet<>();
     }
 }

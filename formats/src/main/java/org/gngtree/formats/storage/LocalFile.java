@@ -7,18 +7,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 
-/** A file of the local file system, which may be a network mount. */
+/** A file of the local file system, which may be a network mount. Its symbolic links are resolved once. */
 public final class LocalFile implements InputFile {
     private final Path path;
-    private final String revision;
+    private final Path absolutePath;
+    private final Path realPath;
+    private final LocalRevision revision;
 
-    private LocalFile(Path path, String revision) {
+    private LocalFile(Path path) throws IOException {
+        String attributes = readAttributes(path);
         this.path = path;
-        this.revision = revision;
+        absolutePath = normalizePath(path.toAbsolutePath());
+        realPath = path.toRealPath();
+        revision = LocalRevision.create(attributes, absolutePath, realPath);
     }
 
     public static LocalFile describeFile(Path path) throws IOException {
-        return new LocalFile(path, readRevision(path));
+        return new LocalFile(path);
+    }
+
+    /** Unlike {@link Path#normalize}, takes {@code link/..} for the parent of the link's target, as the system does. */
+    private static Path normalizePath(Path absolutePath) throws IOException {
+        Path result = absolutePath.getRoot();
+        for (Path name : absolutePath) {
+            boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(result);
+            result = (leavesLink ? result.toRealPath() : result).resolve(name).normalize();
+        }
+        return result;
     }
 
     @Override
@@ -28,30 +43,30 @@ public final class LocalFile implements InputFile {
 
     @Override
     public String getAbsoluteLocation() {
-        return path.toAbsolutePath().normalize().toString();
+        return absolutePath.toString();
+    }
+
+    @Override
+    public String getRealLocation() {
+        return realPath.toString();
     }
 
     @Override
     public String getRevision() {
-        return revision;
+        return revision.formatText();
     }
 
     @Override
     public boolean isUnchanged() throws IOException {
-        return readRevision(path).equals(revision);
+        return readAttributes(realPath).equals(revision.attributes());
     }
 
     @Override
     public SeekableByteChannel openChannel() throws IOException {
-        return FileChannel.open(path);
+        return FileChannel.open(realPath);
     }
 
-    private static String readRevision(Path path) throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-        if (!attributes.isRegularFile()) {
-            throw new IOException(path + ": is " + (attributes.isDirectory() ? "a directory" : "a pipe or device")
-                    + ", not a regular file");
-        }
-        return attributes.size() + " bytes, modified " + attributes.lastModifiedTime();
+    private static String readAttributes(Path path) throws IOException {
+        return LocalRevision.formatAttributes(path, Files.readAttributes(path, BasicFileAttributes.class));
     }
 }

@@ -25,8 +25,9 @@ final class LocalFileTree implements FileTree {
     public List<String> listFiles(String directory, String namePrefix, int depth) throws IOException {
         Path root = Path.of(directory);
         try (Stream<Path> paths = Files.walk(root, depth, FileVisitOption.FOLLOW_LINKS)) {
-            return paths.filter(path -> !Files.isDirectory(path))
-                    .map(path -> root.relativize(path).toString())
+            return paths.skip(1)
+                    .map(path -> root.relativize(path) + (Files.isDirectory(path) ? "/" : ""))
+                    .filter(path -> !path.endsWith("/") || Path.of(path).getNameCount() == depth)
                     .sorted()
                     .toList();
         } catch (UncheckedIOException exception) {

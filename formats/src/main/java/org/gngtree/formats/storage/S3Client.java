@@ -13,8 +13,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -79,6 +81,7 @@ final class S3Client {
         String bucket = prefix.substring(0, keyOffset);
         Map<String, String> query = new HashMap<>(Map.of("list-type", "2", "prefix", prefix.substring(keyOffset)));
         List<S3Object> objects = new ArrayList<>();
+        Set<String> usedTokens = new HashSet<>();
         while (true) {
             Element page = parseXml(
                     bucket,
@@ -95,7 +98,13 @@ final class S3Client {
             if (!getChildText(page, "IsTruncated").equals("true")) {
                 return objects;
             }
-            query.put("continuation-token", getChildText(page, "NextContinuationToken"));
+            String token = getChildText(page, "NextContinuationToken");
+            if (token.isEmpty() || !usedTokens.add(token)) {
+                throw new SourceException(
+                        prefix + ": " + access.endpoint() + " truncated the listing after " + objects.size()
+                                + " objects without a new continuation token; the server must support ListObjectsV2");
+            }
+            query.put("continuation-token", token);
         }
     }
 

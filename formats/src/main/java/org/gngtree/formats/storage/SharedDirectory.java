@@ -1,44 +1,26 @@
 package org.gngtree.formats.storage;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.gngtree.core.io.FileByteSource;
 
 /**
- * A directory that may be a network mount. A system call on a hung mount cannot be interrupted, so each call runs on a
- * thread of this directory while the caller waits with a timeout. A hung mount retains at most {@link #THREAD_COUNT}
- * threads with one range each, and does not affect other directories.
+ * A directory that may be a network mount, and that other users may modify at any time. If it hangs, its calls time out
+ * and other directories are not affected. No read leaves it through a symbolic link.
  */
 public final class SharedDirectory {
-    private static final int THREAD_COUNT = 16;
     private static final int MAX_RANGE_BYTES = 1 << 20;
 
     private final Path root;
-    private final Duration timeout;
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            THREAD_COUNT,
-            THREAD_COUNT,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("shared-directory-", 0).factory());
+    private final TimedCalls calls;
 
     SharedDirectory(Path root, Duration timeout) {
         this.root = root;
-        this.timeout = timeout;
-        executor.allowCoreThreadTimeOut(true);
+        calls = new TimedCalls(timeout);
     }
 
     Path getRoot() {
@@ -49,75 +31,81 @@ public final class SharedDirectory {
         return callWithTimeout(path, path::toRealPath);
     }
 
-    boolean containsRealPath(Path realPath) throws IOException {
-        return callWithTimeout(root, () -> Files.exists(root) && realPath.startsWith(root.toRealPath()));
+    /** Returns the file at {@code path} if its {@code realPath} is within this directory. */
+    Optional<InputFile> findFile(Path path, Path realPath) throws IOException {
+        return callWithTimeout(path, () -> {
+            Optional<ConfinedPath> target = confinePath(realPath);
+            return target.isEmpty() ? Optional.empty() : Optional.of(new SharedFile(path, target.get()));
+        });
     }
 
-    InputFile describeFile(Path path) throws IOException {
-        LocalFile file = callWithTimeout(path, () -> LocalFile.describeFile(path));
-        return new SharedFile(path, file);
+    private Optional<ConfinedPath> confinePath(Path realPath) throws IOException {
+        return Files.exists(root)
+                ? Optional.of(new ConfinedPath(root.toRealPath(), realPath))
+                        .filter(target -> realPath.startsWith(target.realRoot()))
+                : Optional.empty();
     }
 
     private <T> T callWithTimeout(Path path, Callable<T> operation) throws IOException {
-        FutureTask<T> task = new FutureTask<>(operation);
-        executor.execute(task);
-        try {
-            return task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException exception) {
-            executor.remove(task);
-            throw new SourceException(path + ": the file system did not respond within " + timeout.toSeconds() + " s");
-        } catch (ExecutionException exception) {
-            throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception);
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException(path + ": the read was interrupted");
-        }
+        return calls.call(path, operation, () -> {
+            Optional<ConfinedPath> target = confinePath(path.toRealPath());
+            return target.isEmpty() ? new byte[0] : target.get().readRange(0, 1);
+        });
     }
 
     /** Opens the file for each range, so that closing the channel needs no system call. */
     private final class SharedFile implements InputFile {
         private final Path path;
-        private final LocalFile file;
+        private final ConfinedPath target;
+        private final LocalRevision revision;
 
-        SharedFile(Path path, LocalFile file) {
+        SharedFile(Path path, ConfinedPath target) throws IOException {
             this.path = path;
-            this.file = file;
+            this.target = target;
+            revision = LocalRevision.create(
+                    LocalRevision.formatAttributes(path, target.readAttributes()), path, target.realPath());
         }
 
         @Override
         public String getLocation() {
-            return file.getLocation();
+            return path.toString();
         }
 
         @Override
         public String getAbsoluteLocation() {
-            return file.getAbsoluteLocation();
+            return path.toString();
         }
 
         @Override
         public String getRevision() {
-            return file.getRevision();
+            return revision.formatText();
+        }
+
+        /** Another machine can have the directory at another real path, or a file server that hides its links. */
+        @Override
+        public boolean hasRevision(String text) {
+            LocalRevision other = LocalRevision.parseText(text);
+            boolean hasSameRoot = other.target().startsWith(target.realRoot() + "/");
+            return other.attributes().equals(revision.attributes())
+                    && (other.target().isEmpty()
+                            || revision.target().isEmpty()
+                            || (hasSameRoot
+                                    ? other.target().equals(revision.target())
+                                    : other.target().endsWith("/" + target.getRelativePath())));
         }
 
         @Override
         public boolean isUnchanged() throws IOException {
-            return callWithTimeout(path, file::isUnchanged);
+            return LocalRevision.formatAttributes(path, callWithTimeout(path, target::readAttributes))
+                    .equals(revision.attributes());
         }
 
         @Override
         public SeekableByteChannel openChannel() throws IOException {
             return new RangeChannel(
-                    callWithTimeout(path, () -> Files.size(path)),
+                    callWithTimeout(path, target::readAttributes).size(),
                     MAX_RANGE_BYTES,
-                    (position, byteCount) -> callWithTimeout(path, () -> readRange(position, byteCount)));
-        }
-
-        private byte[] readRange(long position, int byteCount) throws IOException {
-            ByteBuffer range = ByteBuffer.allocate(byteCount);
-            try (FileByteSource source = FileByteSource.open(path)) {
-                source.readFully(position, range);
-            }
-            return range.array();
+                    (position, byteCount) -> callWithTimeout(path, () -> target.readRange(position, byteCount)));
         }
     }
 }

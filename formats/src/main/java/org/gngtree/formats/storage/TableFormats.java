@@ -20,12 +20,15 @@ final class TableFormats {
     /** A file in {@code directory} of the table's root, whose name matches {@code namePattern}. */
     private record Marker(String description, String directory, String namePattern) {
         boolean isPresent(FileTree tree, String root) throws IOException {
+            boolean exists = false;
             try {
-                return tree.isDirectory(root + directory)
+                exists = tree.isDirectory(root + directory);
+                return exists
                         && tree.listFiles(root + directory, "", 1).stream().anyMatch(name -> name.matches(namePattern));
             } catch (AccessDeniedException | SourceException.AccessDenied exception) {
                 // The named location has been listed already, and the user may lack permission outside it.
-                return false;
+                // Only a hidden directory is specific enough to identify a table by its name alone.
+                return exists && (directory.startsWith("_") || directory.startsWith("."));
             }
         }
     }

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A location selects exactly the current data files, in a local directory and in a mock S3 bucket. */
 @ParameterizedClass
@@ -117,6 +118,16 @@ class FileSelectionTest {
     }
 
     @Test
+    @ExpectedToFail("K9: a table's log is invisible to S3 credentials that may list only one partition")
+    void refusesTableWhoseLogIsOutsideThePermittedPrefix() throws IOException {
+        usesS3 = true;
+        createFiles("table/_delta_log/0.json", "table/day=1/a.parquet");
+        permittedPrefix = "table/day=1";
+
+        assertThatThrownBy(() -> expandLocation("table/day=1")).hasMessageContaining("Delta Lake");
+    }
+
+    @Test
     void existingNameIsNotAPattern() throws IOException {
         createFiles("run[1].fbin", "run[12].fbin", "run1.fbin", "set[12]/a.fbin", "set1/b.fbin");
 
@@ -135,6 +146,50 @@ class FileSelectionTest {
         assertThatThrownBy(() -> expandLocation("run[1].fbin")).hasMessageContaining("run[1].fbin");
         assertThatThrownBy(() -> expandLocation("run{1}.fbin")).hasMessageContaining("run{1}.fbin");
         assertThat(expandLocation("*[1].fbin")).containsExactly("copy[1].fbin");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "in/**/*.npy, day0.npy day1.npy day2/a.npy day2/late/b.npy",
+        "in/**/late/**/*.npy, day2/late/b.npy",
+        "in/day[^0].npy, day1.npy",
+        "in/day[!0].npy, day1.npy",
+        "in/day*, day0.npy day1.npy day2/a.npy day2/late/b.npy",
+        "in/day*/, day2/a.npy day2/late/b.npy",
+        "in/*/*.npy, day2/a.npy",
+        "in/*.npy, day0.npy day1.npy",
+        "in/**, day0.npy day1.npy day2/a.npy day2/late/b.npy"
+    })
+    void globSelectsWhatAShellWould(String pattern, String expectedNames) throws IOException {
+        createFiles("in/day0.npy", "in/day1.npy", "in/day2/a.npy", "in/day2/_SUCCESS", "in/day2/late/b.npy");
+
+        assertThat(String.join(" ", expandLocation(pattern)).replace("in/", "")).isEqualTo(expectedNames);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in", "in/**.csv"})
+    void hiddenFileIsReportedOrIfItHasRowsRefused(String location) throws IOException {
+        createFiles("in/a.csv");
+        writeFile("in/_temporary/b.csv", "0.5,1.5");
+        writeFile("in/_index.csv", "file,operator");
+
+        assertThat(expandLocation(location)).containsExactly("in/a.csv");
+        assertThat(messages).singleElement().asString().contains("_index.csv", "_temporary/b.csv");
+
+        writeFile("in/_b.csv", "0.5,1.5");
+        assertThatThrownBy(() -> expandLocation(location)).hasMessageContainingAll("in/_b.csv", "starts with _");
+        assertThat(expandLocation("in/[!_]*.csv")).containsExactly("in/a.csv");
+    }
+
+    @Test
+    void refusesDirectoryWithVectorsInAJsonObject() throws IOException {
+        createFiles("in/a.csv");
+        writeFile("in/b.json", "{\"model name\": \"the usual one\", \"mean\": [0.5, 0.5], \"std\": [0.2, 0.2]}");
+        assertThat(expandLocation("in")).containsExactly("in/a.csv");
+
+        String record = "{\"text\": \"a description of five words\", \"vector\": [0.5, -1.5e-3, 2, 3.5]}, ";
+        writeFile("in/b.json", "{\"records\": [" + record.repeat(20) + "{}]}");
+        assertThatThrownBy(() -> expandLocation("in")).hasMessageContaining("b.json: appears to hold data");
     }
 
     private void createFiles(String... names) throws IOException {

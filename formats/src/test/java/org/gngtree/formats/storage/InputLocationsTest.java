@@ -53,6 +53,39 @@ class InputLocationsTest {
     }
 
     @Test
+    void fileBehindALinkIsSelectedOnce() throws IOException {
+        Files.createSymbolicLink(directory.resolve("in/current"), Path.of("day=1"));
+
+        assertThat(expandLocations("in")).containsExactly("in/a.NPY", "in/b.csv", "in/day=1/c.csv");
+        assertThat(messages).anyMatch(message -> message.contains("in/current/c.csv"));
+        assertThat(expandLocations("in/*/*.csv")).containsExactly("in/day=1/c.csv");
+        assertThat(expandLocations("in/current", "in/day=1")).containsExactly("in/day=1/c.csv");
+        assertThat(expandLocations("in/current")).containsExactly("in/current/c.csv");
+        assertThat(expandLocations("in/b.csv", "in/./b.csv")).hasSize(2);
+    }
+
+    @Test
+    void parentOfALinkIsTheParentOfItsTarget() throws IOException {
+        Files.createSymbolicLink(directory.resolve("current"), Path.of("in/day=1"));
+
+        assertThat(Path.of(LocalFile.describeFile(directory.resolve("current/../b.csv"))
+                        .getAbsoluteLocation()))
+                .isEqualTo(directory.toRealPath().resolve("in/b.csv"));
+    }
+
+    @Test
+    void tableIsRefusedAlthoughItsLogCannotBeListed() throws IOException {
+        Files.createDirectory(directory.resolve("in/metadata"));
+        FileTree tree = new UnlistableTree(new LocalFileTree());
+        List<InputFile> files = List.of(tree.describeFile(directory + "/in/day=1/c.csv"));
+        TableFormats.checkNotInTable(tree, files);
+
+        Files.createDirectory(directory.resolve("in/_delta_log"));
+
+        assertThatThrownBy(() -> TableFormats.checkNotInTable(tree, files)).hasMessageContaining("Delta Lake");
+    }
+
+    @Test
     void workersReadOnlyWithinAllowedDirectories() throws IOException {
         AllowedSources sources =
                 AllowedSources.parseList(directory.resolve("in").toString());
@@ -80,6 +113,34 @@ class InputLocationsTest {
                     .isInstanceOf(AccessDeniedException.class);
             assertThat(server.accept()).isNull();
             assertThat(access.toString()).doesNotContain("the-id", "the-secret");
+        }
+    }
+
+    /** Permissions would not bind a test that runs as root. */
+    private record UnlistableTree(FileTree tree) implements FileTree {
+        @Override
+        public boolean isFile(String location) throws IOException {
+            return tree.isFile(location);
+        }
+
+        @Override
+        public boolean isDirectory(String directory) throws IOException {
+            return tree.isDirectory(directory);
+        }
+
+        @Override
+        public List<String> listFiles(String directory, String namePrefix, int depth) throws IOException {
+            throw new AccessDeniedException(directory);
+        }
+
+        @Override
+        public List<String> listAncestors(String location) throws IOException {
+            return tree.listAncestors(location);
+        }
+
+        @Override
+        public InputFile describeFile(String location) throws IOException {
+            return tree.describeFile(location);
         }
     }
 

@@ -99,6 +99,18 @@ class S3ClientTest {
                 .hasMessageNotContaining("the-id");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"<NextMarker>a</NextMarker>", "<NextContinuationToken>a</NextContinuationToken>"})
+    void listingThatDoesNotAdvanceFails(String continuation) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        S3Client client = startServer(exchange -> sendReply(
+                exchange,
+                requestCount.incrementAndGet() <= 5 ? 200 : 404,
+                "<ListBucketResult><IsTruncated>true</IsTruncated>" + continuation + "</ListBucketResult>"));
+
+        assertThatThrownBy(() -> client.listObjects("s3://bucket/")).hasMessageContaining("ListObjectsV2");
+    }
+
     private S3Client startServer(HttpHandler handler) throws IOException {
         server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", handler);
         server.start();

@@ -1,0 +1,67 @@
+package org.gngtree.formats.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOFunction;
+
+/**
+ * A path below {@code realRoot} that had no symbolic link when it was checked. Each access opens one name at a time,
+ * relative to the open parent, and follows no link. It therefore stays below the root, whatever has been replaced since.
+ */
+record ConfinedPath(Path realRoot, Path realPath) {
+    BasicFileAttributes readAttributes() throws IOException {
+        return applyToParent(parent -> parent.getFileAttributeView(
+                        realPath.getFileName(), BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+                .readAttributes());
+    }
+
+    byte[] readRange(long position, int byteCount) throws IOException {
+        try (SeekableByteChannel channel = applyToParent(parent -> parent.newByteChannel(
+                realPath.getFileName(), Set.of(StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)))) {
+            ByteBuffer range = ByteBuffer.allocate(byteCount);
+            IOUtils.readFully(channel.position(position), range);
+            return range.array();
+        }
+    }
+
+    Path getRelativePath() {
+        return realRoot.relativize(realPath);
+    }
+
+    private <T> T applyToParent(IOFunction<SecureDirectoryStream<Path>, T> operation) throws IOException {
+        try (DirectoryStream<Path> root = Files.newDirectoryStream(realRoot)) {
+            if (!(root instanceof SecureDirectoryStream<Path> secureRoot)) {
+                throw new IOException(realRoot + ": this platform cannot open files relative to a directory");
+            }
+            return applyBelow(secureRoot, realRoot.getNameCount(), operation);
+        } catch (AccessDeniedException exception) {
+            // The exception has only the last name.
+            throw new AccessDeniedException(
+                    realPath.toString(), null, "is not readable, or a directory above it is not");
+        }
+    }
+
+    private <T> T applyBelow(
+            SecureDirectoryStream<Path> directory, int nameIndex, IOFunction<SecureDirectoryStream<Path>, T> operation)
+            throws IOException {
+        if (nameIndex >= realPath.getNameCount() - 1) {
+            return operation.apply(directory);
+        }
+        try (SecureDirectoryStream<Path> child =
+                directory.newDirectoryStream(realPath.getName(nameIndex), LinkOption.NOFOLLOW_LINKS)) {
+            return applyBelow(child, nameIndex + 1, operation);
+        }
+    }
+}
