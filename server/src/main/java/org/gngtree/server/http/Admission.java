@@ -30,6 +30,7 @@ final class Admission {
     private final Limit adminRequests;
     private final Limit uploads;
     private final Limit largeResponses;
+    private final Limit metricsRequests = new Limit(ApiLimits.MAX_METRICS_COUNT, "concurrent requests for metrics");
     private final Map<ClientPace, Request> admittedRequests = new ConcurrentHashMap<>();
 
     Admission(ApiLimits limits, MemoryBudget budget) {
@@ -52,7 +53,8 @@ final class Admission {
                 case QUERY -> queries.runWithPermit(task);
                 case ADMIN -> adminRequests.runWithPermit(task);
                 case UPLOAD -> uploads.runWithPermit(task);
-                case UNLIMITED -> task.run();
+                case METRICS -> metricsRequests.runWithPermit(task);
+                case UNLIMITED -> throw new IllegalArgumentException("load class UNLIMITED needs no admission");
             }
         } catch (ApiException error) {
             if (error.getCode() == ErrorCode.OVERLOADED) {

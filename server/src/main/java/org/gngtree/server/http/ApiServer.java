@@ -18,7 +18,7 @@ import org.gngtree.server.monitor.NodeMonitors;
  * receives too few queries for the JIT compiler to remove the cost of a servlet layer; see journal/http-overhead.md.
  */
 public final class ApiServer implements AutoCloseable {
-    /** Threads beyond the admission limits, which do network I/O and send refusals. */
+    /** Threads beyond the admission limits, which do network I/O and serve the requests that hold no permit. */
     private static final int SPARE_THREAD_COUNT = 32;
 
     private static final int MIN_THREAD_COUNT = 8;
@@ -70,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
         List<Route> monitoringRoutes = MonitoringRoutes.createRoutes(api, monitors);
         List<Route> routes = new ArrayList<>(ApiRoutes.createRoutes(api));
         routes.addAll(monitoringRoutes);
-        routes.add(Route.createPublic(
+        routes.add(Route.createConstant(
                 "GET /v1/openapi.json", Route.JSON, () -> OpenApiDocument.createDocument(monitoringRoutes)));
         routes.addAll(DashboardRoutes.createRoutes());
         return routes;
@@ -81,7 +81,7 @@ public final class ApiServer implements AutoCloseable {
                 limits.maxQueryCount()
                         + limits.maxAdminCount()
                         + limits.maxUploadCount()
-                        + ProblemResponses.MAX_DISCARDING_THREAD_COUNT
+                        + ApiLimits.MAX_METRICS_COUNT
                         + SPARE_THREAD_COUNT,
                 MIN_THREAD_COUNT);
         threadPool.setName("http");

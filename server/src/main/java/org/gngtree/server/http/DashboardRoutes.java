@@ -43,7 +43,7 @@ final class DashboardRoutes {
 
     private static Route createRoute(String path, String assetName) {
         String contentType = Objects.requireNonNull(CONTENT_TYPES.get(assetName.substring(assetName.indexOf('.') + 1)));
-        return Route.createPublic("GET " + path, contentType, () -> readAsset(assetName));
+        return Route.createConstant("GET " + path, contentType, () -> readAsset(assetName));
     }
 
     private static byte[] readAsset(String name) {

@@ -16,15 +16,14 @@ final class MonitoringRoutes {
 
     static List<Route> createRoutes(ClusterApi api, NodeMonitors monitors) {
         return List.of(
-                Route.createPublic("GET /health", TEXT, () -> "up\n".getBytes(StandardCharsets.UTF_8))
-                        .withLoadClass(Route.LoadClass.UNLIMITED),
-                Route.createPublic("GET /ready", TEXT, () -> checkReadiness(api))
-                        .withLoadClass(Route.LoadClass.UNLIMITED),
+                Route.createPublic("GET /health", TEXT, () -> "up\n".getBytes(StandardCharsets.UTF_8)),
+                Route.createPublic("GET /ready", TEXT, () -> checkReadiness(api)),
                 Route.createPublic(
                                 "GET /metrics",
                                 MetricsExporter.CONTENT_TYPE,
                                 () -> MetricsExporter.exportMetrics(api, monitors))
-                        .withQueryRole());
+                        .withQueryRole()
+                        .withLoadClass(Route.LoadClass.METRICS));
     }
 
     private static byte[] checkReadiness(ClusterApi api) {

@@ -5,10 +5,8 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
@@ -16,28 +14,23 @@ import org.eclipse.jetty.util.Callback;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.ImportSession;
 import org.gngtree.api.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** Renders errors as RFC 9457 problem details. */
 final class ProblemResponses {
-    /** The threads that may discard request bodies at the same time. */
-    static final int MAX_DISCARDING_THREAD_COUNT = 64;
-
     static final String CONTENT_TYPE = "application/problem+json";
 
-    private static final long MAX_DISCARDED_BYTES = 2L * ImportSession.MAX_CHUNK_BYTES;
-
-    private final Semaphore discardPermits = new Semaphore(MAX_DISCARDING_THREAD_COUNT);
+    private ProblemResponses() {}
 
     /**
-     * Sends the response at once, and then discards the unread part of the request body.
+     * Sends the response at once, and then discards the unread part of the request body. Never waits for the client.
      *
      * <p>Closing a socket with unread input resets the connection, and a client that is still sending then loses the
      * response. A client that sent Expect watches for an early response and may never send the body.
      */
-    void sendProblem(Response response, InputStream requestBody, ApiException error) throws IOException {
+    static void sendProblem(Response response, InputStream requestBody, ApiException error, Callback callback)
+            throws IOException {
         ErrorCode code = error.getCode();
         if (code.isRetryable()) {
             response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
@@ -48,17 +41,15 @@ final class ProblemResponses {
         byte[] body = encodeProblem(code.getHttpStatus(), code, error.getMessage());
         response.setStatus(code.getHttpStatus());
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, CONTENT_TYPE).put(HttpHeader.CONTENT_LENGTH, body.length);
-        Content.Sink.write(response, false, ByteBuffer.wrap(body));
-        if (!response.getRequest().getHeaders().contains(HttpHeader.EXPECT) && discardPermits.tryAcquire()) {
-            try {
-                long remainingBytes = MAX_DISCARDED_BYTES;
-                while (remainingBytes > 0 && requestBody.read() >= 0) {
-                    remainingBytes -= 1 + requestBody.skip(remainingBytes);
-                }
-            } finally {
-                discardPermits.release();
-            }
-        }
+        // The stream releases its partly read buffer.
+        requestBody.skipNBytes(requestBody.available());
+        Request request = response.getRequest();
+        response.write(
+                false,
+                ByteBuffer.wrap(body),
+                request.getHeaders().contains(HttpHeader.EXPECT)
+                        ? callback
+                        : Callback.from(new BodyDiscarder(request, callback), callback::failed));
     }
 
     /** Answers a request that Jetty rejects before routing, such as one with a malformed URI or too large a header. */

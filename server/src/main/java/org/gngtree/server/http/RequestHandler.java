@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.PreEncodedHttpField;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -22,7 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
-/** Takes a request through routing, access control, admission, its operation and monitoring, on the calling thread. */
+/**
+ * Takes a request through routing, access control, admission, its operation and monitoring, on the calling thread. A thread
+ * waits for a client only while it holds a permit of {@link Admission}, so all other responses are written asynchronously.
+ */
 final class RequestHandler extends Handler.Abstract {
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
     private static final HttpField NO_SNIFFING = new PreEncodedHttpField("X-Content-Type-Options", "nosniff");
@@ -38,7 +40,6 @@ final class RequestHandler extends Handler.Abstract {
     private final Admission admission;
     private final RequestMonitor monitor;
     private final ActiveRequests activeRequests = new ActiveRequests();
-    private final ProblemResponses problems = new ProblemResponses();
 
     RequestHandler(Router router, AccessControl accessControl, Admission admission, RequestMonitor monitor) {
         this.router = router;
@@ -57,7 +58,7 @@ final class RequestHandler extends Handler.Abstract {
             try {
                 Route route = router.findRoute(
                         request.getMethod(), request.getHttpURI().getPath(), exchange.getParameters());
-                activeRequests.runTracked(request, response, () -> serveRoute(route, exchange, request, response));
+                activeRequests.runTracked(request, response, () -> serveRoute(route, exchange, response, callback));
             } catch (ApiException error) {
                 if (response.isCommitted()) {
                     // The connection ends without the last chunk, so the client cannot mistake the part for a whole
@@ -65,9 +66,8 @@ final class RequestHandler extends Handler.Abstract {
                     LOGGER.warn("a response failed after its status was sent: {}", error.getMessage());
                     throw new IOException(error);
                 }
-                problems.sendProblem(response, exchange.getBody(), error);
+                ProblemResponses.sendProblem(response, exchange.getBody(), error, callback);
             }
-            callback.succeeded();
         } catch (IOException | UncheckedIOException | JacksonException exception) {
             LOGGER.debug("cannot send the response to {}", request.getHttpURI().getPath(), exception);
             callback.failed(new EofException(exception));
@@ -75,13 +75,23 @@ final class RequestHandler extends Handler.Abstract {
         return true;
     }
 
-    private void serveRoute(Route route, HttpExchange exchange, Request request, Response response) {
+    private void serveRoute(Route route, HttpExchange exchange, Response response, Callback callback) {
+        Request request = response.getRequest();
         AccessControl.Caller caller = accessControl.identifyCaller(request);
         var call = new RequestMonitor.Call(route, caller, request, exchange.getParameters());
         try {
             accessControl.checkAccess(request, caller, route.role());
             exchange.parseQueryParameters(route.queryParameters());
+            if (route.loadClass() == Route.LoadClass.UNLIMITED) {
+                Object result = runOperation(route, exchange);
+                byte[] body = result instanceof byte[] document ? document : ApiJson.MAPPER.writeValueAsBytes(result);
+                monitor.recordSuccess(call, result);
+                setHeaders(route, result, response);
+                response.write(true, ByteBuffer.wrap(body), callback);
+                return;
+            }
             admission.runAdmitted(route.loadClass(), request, (memory, pace) -> {
+                monitor.recordAttempt(call);
                 exchange.admitBody(memory, pace);
                 RequestContext context = new RequestContext(
                         request.getHeaders().get(ApiHeaders.REQUEST_ID),
@@ -98,6 +108,7 @@ final class RequestHandler extends Handler.Abstract {
                     admission.runResponse(memory, sender);
                 }
             });
+            callback.succeeded();
         } catch (ApiException error) {
             monitor.recordFailure(call, error.getCode());
             throw error;
@@ -117,25 +128,35 @@ final class RequestHandler extends Handler.Abstract {
 
     /** Streams JSON, so that a large answer is not held twice. A small one leaves in a single write. */
     private static void sendResult(Route route, @Nullable Object result, Response response, ClientPace pace) {
-        response.setStatus(route.successStatus());
+        setHeaders(route, result, response);
+        if (route.successStatus() == 204) {
+            return;
+        }
         try {
+            var body = new ResponseStream(response, pace);
             if (result instanceof byte[] document) {
-                response.getHeaders()
-                        .put(HttpHeader.CONTENT_TYPE, route.contentType())
-                        .put(HttpHeader.CACHE_CONTROL, "no-cache")
-                        .put("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-                Content.Sink.write(response, true, ByteBuffer.wrap(document));
-            } else if (route.successStatus() != 204) {
-                response.getHeaders().add(JSON_CONTENT);
-                var body = new ResponseStream(response, pace);
+                body.write(document);
+            } else {
                 ApiJson.MAPPER.writeValue(body, result);
-                body.finishBody();
             }
+            body.finishBody();
         } catch (JacksonException exception) {
             // A result may fetch its labels while it is written.
             throw exception.getCause() instanceof ApiException fetchError ? fetchError : exception;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static void setHeaders(Route route, @Nullable Object result, Response response) {
+        response.setStatus(route.successStatus());
+        if (result instanceof byte[]) {
+            response.getHeaders()
+                    .put(HttpHeader.CONTENT_TYPE, route.contentType())
+                    .put(HttpHeader.CACHE_CONTROL, "no-cache")
+                    .put("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        } else if (route.successStatus() != 204) {
+            response.getHeaders().add(JSON_CONTENT);
         }
     }
 }

@@ -3,6 +3,7 @@ package org.gngtree.server.http;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import org.eclipse.jetty.server.Request;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.server.monitor.AuditEntry;
@@ -16,6 +17,16 @@ final class RequestMonitor {
 
     RequestMonitor(NodeMonitors monitors) {
         this.monitors = monitors;
+    }
+
+    /** Logs a change before it can take effect, so that it has an entry even if the node is killed before its outcome. */
+    void recordAttempt(Call call) {
+        // An upload changes nothing visible until its import is committed.
+        if (call.route.changesState() && call.route.loadClass() != Route.LoadClass.UPLOAD) {
+            call.attemptId = UUID.randomUUID();
+            addEntry(AuditLog.Category.ATTEMPTS, call, null, null, null);
+            monitors.auditLog().flushEntries(AuditLog.Category.ATTEMPTS);
+        }
     }
 
     void recordSuccess(Call call, @Nullable Object result) {
@@ -40,6 +51,21 @@ final class RequestMonitor {
         if (category == null) {
             return;
         }
+        addEntry(category, call, code == null ? route.successStatus() : code.getHttpStatus(), code, result);
+        // An upload changes nothing visible until its import is committed, and a refusal under overload must not wait.
+        if (category == AuditLog.Category.CHANGES
+                && route.loadClass() != Route.LoadClass.UPLOAD
+                && code != ErrorCode.OVERLOADED) {
+            monitors.auditLog().flushEntries(category);
+        }
+    }
+
+    private void addEntry(
+            AuditLog.Category category,
+            Call call,
+            @Nullable Integer status,
+            @Nullable ErrorCode code,
+            @Nullable Object result) {
         monitors.auditLog()
                 .addEntry(
                         category,
@@ -49,18 +75,13 @@ final class RequestMonitor {
                                 call.caller.tokenId(),
                                 call.caller.role().name().toLowerCase(Locale.ROOT),
                                 Request.getRemoteAddr(call.request),
-                                route.method(),
-                                route.path(),
+                                call.route.method(),
+                                call.route.path(),
                                 call.parameters,
-                                code == null ? route.successStatus() : code.getHttpStatus(),
+                                status,
                                 code,
-                                AuditEntry.Result.summarizeResult(result)));
-        // An upload changes nothing visible until its import is committed, and a refusal under overload must not wait.
-        if (category == AuditLog.Category.CHANGES
-                && route.loadClass() != Route.LoadClass.UPLOAD
-                && code != ErrorCode.OVERLOADED) {
-            monitors.auditLog().flushEntries(category);
-        }
+                                AuditEntry.Result.summarizeResult(result),
+                                call.attemptId));
     }
 
     /** Returns null for a read of status, which monitors poll. */
@@ -77,5 +98,18 @@ final class RequestMonitor {
     }
 
     /** A routed request. */
-    record Call(Route route, AccessControl.Caller caller, Request request, Map<String, String> parameters) {}
+    static final class Call {
+        private final Route route;
+        private final AccessControl.Caller caller;
+        private final Request request;
+        private final Map<String, String> parameters;
+        private @Nullable UUID attemptId;
+
+        Call(Route route, AccessControl.Caller caller, Request request, Map<String, String> parameters) {
+            this.route = route;
+            this.caller = caller;
+            this.request = request;
+            this.parameters = parameters;
+        }
+    }
 }

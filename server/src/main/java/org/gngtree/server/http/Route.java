@@ -1,6 +1,8 @@
 package org.gngtree.server.http;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,9 +49,20 @@ record Route(
         });
     }
 
-    /** Creates a route that needs no token and replies 200 with a document. */
+    /** Creates a route that needs no token, and so takes no permit, and replies 200 with a document. */
     static Route createPublic(String signature, String contentType, Supplier<byte[]> document) {
-        return create(signature, 200, contentType, _ -> document.get()).withRole(AccessControl.Role.ANONYMOUS);
+        return create(signature, 200, contentType, _ -> document.get())
+                .withRole(AccessControl.Role.ANONYMOUS)
+                .withLoadClass(LoadClass.UNLIMITED);
+    }
+
+    /** Like {@link #createPublic}, for a document that is created once, so that slow clients do not hold a copy each. */
+    static Route createConstant(String signature, String contentType, Supplier<byte[]> document) {
+        AtomicReference<byte @Nullable []> cache = new AtomicReference<>();
+        return createPublic(
+                signature,
+                contentType,
+                () -> Objects.requireNonNull(cache.updateAndGet(bytes -> bytes == null ? document.get() : bytes)));
     }
 
     /** Opens the route to query tokens, which can change nothing. */
@@ -92,7 +105,8 @@ record Route(
         QUERY,
         UPLOAD,
         ADMIN,
-        /** For an operation that never waits, and that health checks need under overload. */
+        METRICS,
+        /** For an operation that never waits, and whose result is small or shared by all requests. It reads no body. */
         UNLIMITED
     }
 }

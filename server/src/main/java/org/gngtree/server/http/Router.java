@@ -37,6 +37,18 @@ final class Router {
         return path.split("/", 0);
     }
 
+    /** Jetty refuses malformed escapes only before a semicolon. */
+    private static String decodeSegment(String segment) {
+        try {
+            return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException exception) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "path segment '%s' has a malformed percent escape".formatted(segment),
+                    exception);
+        }
+    }
+
     private record Entry(Route route, List<String> patterns) {
         boolean matchesSegments(String[] segments) {
             boolean matches = segments.length == patterns.size();
@@ -47,14 +59,12 @@ final class Router {
             return matches;
         }
 
-        /** Jetty has already refused malformed escapes. Its own decoded path would drop text after a semicolon. */
+        /** Jetty's own decoded path would drop text after a semicolon. */
         void extractParameters(String[] segments, Map<String, String> parameters) {
             for (int index = 0; index < segments.length; index++) {
                 String pattern = patterns.get(index);
                 if (pattern.startsWith("{")) {
-                    parameters.put(
-                            pattern.substring(1, pattern.length() - 1),
-                            URLDecoder.decode(segments[index].replace("+", "%2B"), StandardCharsets.UTF_8));
+                    parameters.put(pattern.substring(1, pattern.length() - 1), decodeSegment(segments[index]));
                 }
             }
         }

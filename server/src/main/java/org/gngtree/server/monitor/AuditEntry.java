@@ -3,6 +3,7 @@ package org.gngtree.server.monitor;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.gngtree.api.Answer;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokenId the start of the token's SHA-256 hash; null without a valid token
  * @param route the path template, which {@code parameters} fills in
+ * @param status null for an attempt
  * @param code null for a success
+ * @param attemptId shared by the two entries of a change
  */
 public record AuditEntry(
         int formatVersion,
@@ -26,9 +29,10 @@ public record AuditEntry(
         String method,
         String route,
         Map<String, String> parameters,
-        int status,
+        @Nullable Integer status,
         @Nullable ErrorCode code,
-        @Nullable Result result) {
+        @Nullable Result result,
+        @Nullable UUID attemptId) {
     public static final int FORMAT_VERSION = 1;
 
     /** What a request created or read. */

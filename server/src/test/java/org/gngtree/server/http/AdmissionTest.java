@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.NodeRole;
+import org.gngtree.api.NodeStatus;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.server.config.NodeAddress;
@@ -47,7 +49,11 @@ class AdmissionTest {
             assertProblem(fixture.sendRequest(UPLOAD, "1234"), ErrorCode.OVERLOADED, "concurrent chunk uploads");
             holdRequests(fixture, QUERY, 0, limits.maxQueryCount());
             assertProblem(fixture.sendRequest(QUERY, ""), ErrorCode.OVERLOADED, "concurrent queries");
-            assertThat(fixture.sendRequest("GET /v1/node", "").statusCode()).isEqualTo(200);
+            fixture.results.put(
+                    "getNodeStatus", new NodeStatus("worker-0", NodeRole.WORKER, true, false, true, "scalar", "1"));
+            for (String path : List.of("/v1/node", "/metrics", "/")) {
+                assertThat(fixture.sendRequest("GET " + path, "").statusCode()).isEqualTo(200);
+            }
 
             releaseRequests();
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
@@ -163,6 +164,22 @@ class MonitoringTest {
                         "\"role\":\"admin\",\"remote_address\":\"127.0.0.1\",\"method\":\"POST\"",
                         "\"parameters\":{\"name\":\"d\"},\"status\":202",
                         "\"build_id\":8");
+    }
+
+    @Test
+    void writesAnAttemptToTheAuditLogBeforeTheChangeRuns() throws IOException {
+        AtomicLong fileBytes = new AtomicLong();
+        fixture.onCall = _ -> fileBytes.set(
+                fixture.auditDirectory.resolve("attempts.jsonl").toFile().length());
+
+        sendAs(adminToken, "DELETE /v1/datasets/d", "");
+
+        assertThat(fileBytes.get()).isPositive();
+        JsonNode attempt = readEntries("attempts").getFirst();
+        assertThat(attempt.toString())
+                .contains("token_id", "\"parameters\":{\"name\":\"d\"}")
+                .doesNotContain("status");
+        assertThat(readEntries("changes").getFirst().required("attempt_id")).isEqualTo(attempt.get("attempt_id"));
     }
 
     @Test

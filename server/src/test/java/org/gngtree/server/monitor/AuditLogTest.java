@@ -3,11 +3,13 @@ package org.gngtree.server.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiJson;
 import org.junit.jupiter.api.Test;
@@ -73,13 +75,34 @@ class AuditLogTest {
                 .isEqualTo(IntStream.range(0, 5000).boxed().toList());
     }
 
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void flushReturnsWhileTheDiskHangsAndLosesNoEntry() throws Exception {
+        CompletableFuture<Void> recovery = new CompletableFuture<>();
+        Path hungDirectory = (Path) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Path.class}, (_, method, arguments) -> {
+                    recovery.join();
+                    return method.invoke(directory, arguments);
+                });
+        try (AuditLog log = AuditLog.start(hungDirectory, AuditLog.DEFAULT_MAX_FILE_BYTES)) {
+            IntStream.range(0, 100).forEach(status -> writeEntry(log, AuditLog.Category.QUERIES, status));
+
+            recovery.complete(null);
+            Path file = directory.resolve("queries.jsonl");
+            while (!Files.exists(file) || Files.readAllLines(file).size() < 100) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
     private static void writeEntry(AuditLog log, AuditLog.Category category, int status) {
         log.addEntry(category, createEntry(status));
         log.flushEntries(category);
     }
 
     private static AuditEntry createEntry(int status) {
-        return new AuditEntry(1, Instant.EPOCH, null, "admin", "127.0.0.1", "POST", "/", Map.of(), status, null, null);
+        return new AuditEntry(
+                1, Instant.EPOCH, null, "admin", "127.0.0.1", "POST", "/", Map.of(), status, null, null, null);
     }
 
     private List<Integer> readStatuses(String fileName) throws IOException {
