@@ -15,6 +15,8 @@ Measured on one worker with a script that reads 20 groups of 50 random uncached 
 The product uses `madvise` on a mapping, because Java exposes no file descriptor. `MemorySegment.load` would wait for each range. The gain of
 a whole query was not measured alone. With faster boxes, and on other machines, the slowest worker's median fell from 19 to 14 ms, and the seed's from 10 to 4.
 
+Only row files are prefetched. Mapping every input chunk cost far more than it gained; see [K106](K106-mapped-chunks.md).
+
 ## Cell files after a switch
 
 Median of cubes in the 10 s after the switch at B3, in ms:

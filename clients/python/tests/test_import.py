@@ -7,6 +7,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import gngtree
+from gngtree._arrays import normalize_rows
 
 
 def test_memory_layout_and_dtype_do_not_change_the_tree(client, tmp_path):
@@ -97,6 +98,16 @@ def test_build_status_and_listings(client, new_dataset):
     new_dataset.delete()
     with pytest.raises(gngtree.NotFoundError):
         new_dataset.get_status()
+
+
+def test_normalization_sums_in_dimension_order_like_the_command_line():
+    """One of these 1.5 million values differs if the squares are summed pairwise."""
+    rows = np.random.default_rng(243).standard_normal((2000, 768), dtype=np.float32)
+    squared_lengths = np.zeros(len(rows))
+    for column in rows.T.astype(np.float64):
+        squared_lengths += column * column
+
+    assert_array_equal(normalize_rows(rows, 0), (rows / np.sqrt(squared_lengths)[:, None]).astype(np.float32))
 
 
 def test_all_imports_of_a_dataset_are_normalized_or_none(client, new_dataset):

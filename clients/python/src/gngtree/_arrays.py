@@ -42,7 +42,8 @@ def round_to_float32(name: str, array: NDArray[Any], first_row: int = 0) -> NDAr
 
 def normalize_rows(rows: NDArray[np.float32], first_row: int) -> NDArray[np.float32]:
     """Returns the rows scaled to length 1, which is computed in float64."""
-    lengths = np.linalg.norm(rows.astype(np.float64), axis=1, keepdims=True)
+    # Unlike `sum`, `cumsum` adds in dimension order, which gives the same bits as `--normalize`.
+    lengths = np.sqrt(np.cumsum(np.square(rows, dtype=np.float64), axis=1)[:, -1:])
     if not lengths.all():
         raise ValueError(f"rows[{first_row + lengths.argmin()}] is a zero vector, which cannot be normalized")
     return round_to_float32("rows", rows / lengths)

@@ -1,6 +1,7 @@
 package org.gngtree.cli;
 
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.gngtree.api.Answer;
@@ -71,8 +72,21 @@ abstract sealed class QueryCommand implements Callable<Integer> {
     }
 
     private QueryRequest applyVersionOptions(QueryRequest request) {
-        boolean namesVersion = request.version() != null || request.minVersion() != null;
-        return namesVersion ? request : request.withVersion(version).withMinVersion(minVersion);
+        Long lineMinVersion = request.minVersion();
+        if (request.version() != null) {
+            return request;
+        }
+        if (lineMinVersion == null) {
+            return request.withVersion(version).withMinVersion(minVersion);
+        }
+        if (version == null) {
+            return request.withMinVersion(
+                    Math.max(lineMinVersion, Objects.requireNonNullElse(minVersion, lineMinVersion)));
+        }
+        if (version < lineMinVersion) {
+            throw new IllegalArgumentException("min_version " + lineMinVersion + " exceeds --version " + version);
+        }
+        return request.withVersion(version).withMinVersion(minVersion);
     }
 
     @Command(name = "query", description = "Answer queries from the index, one JSON answer per line.")

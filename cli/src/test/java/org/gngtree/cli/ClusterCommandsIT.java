@@ -225,7 +225,20 @@ class ClusterCommandsIT {
         assertThat(answer.get("ids")).hasSameSizeAs(expectedLabels);
     }
 
-    private void assertVersionsAreManaged(long buildId) {
+    private void assertVersionOptionsApplyBesideMinVersion() throws IOException {
+        Path query = Files.writeString(
+                directory.resolve("min-version.jsonl"), QueryFiles.KNN_QUERY.replace("{", "{\"min_version\": 2, "));
+
+        assertThat(runApiCommand("query", "prints", "--file", query, "--version", 2)
+                        .parseJson()
+                        .get("version")
+                        .asLong())
+                .isEqualTo(2);
+        runApiCommand("query", "prints", "--file", query, "--version", 1)
+                .assertFailure("min_version 2 exceeds --version 1");
+    }
+
+    private void assertVersionsAreManaged(long buildId) throws IOException {
         assertThat(runApiCommand("build", "status", buildId)
                         .parseJson()
                         .get("state")
@@ -238,6 +251,7 @@ class ClusterCommandsIT {
                         .parseJson()
                         .findValuesAsString("version"))
                 .containsExactly("1", "2", "3");
+        assertVersionOptionsApplyBesideMinVersion();
         assertThat(CommandResult.runInProcess("build", "list", "--endpoint", endpoints)
                         .assertSuccess()
                         .out())

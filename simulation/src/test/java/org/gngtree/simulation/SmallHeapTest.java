@@ -189,6 +189,34 @@ class SmallHeapTest {
         });
     }
 
+    /** A row of two values takes three times their size in a sort. */
+    @Test
+    void sortRunsAreSizedWithTheIdsOfTheirRows() {
+        int rowCount = 5 * TENTH_HEAP_ROW_COUNT;
+        List<String> scratchFileNames = new ArrayList<>();
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeDiskOperation(
+                    SimulatedNode node,
+                    SimulatedDisk.Operation operation,
+                    String fileName,
+                    @Nullable SimulatedFile file) {
+                // Every other temporary file is renamed.
+                if (operation == SimulatedDisk.Operation.DELETE && fileName.startsWith("tmp-")) {
+                    scratchFileNames.add(fileName);
+                }
+            }
+        });
+        scripted.runScenario(() -> {
+            importAndBuild(scripted, rowCount);
+            scripted.convergence.awaitStorage();
+        });
+
+        assertThat(scratchFileNames)
+                .hasSizeGreaterThanOrEqualTo((int) (BuildSizing.estimateEncodedBytes(rowCount, 2) / (HEAP_BYTES / 32)));
+    }
+
     @Test
     void manifestsOfManyVersionsAreCountedAndEvicted() {
         int versionCount = 8;

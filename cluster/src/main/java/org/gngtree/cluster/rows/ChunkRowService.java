@@ -11,8 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.catalog.Blob;
-import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.ReplyAdmission;
@@ -102,19 +100,11 @@ public final class ChunkRowService {
     }
 
     private void visitRows(ChunkRows chunk, ObjIntConsumer<float[]> visitor) {
-        String name = store.isIntact(chunk.blobName)
-                ? chunk.blobName
-                : PartialChunks.findBlob(node.getCatalog(), chunk.blobName)
-                        .map(Blob::name)
-                        .orElse(chunk.blobName);
+        String name = ChunkCopies.selectFileName(node.getCatalog(), store, chunk.blobName);
         try {
             files.readFile(name, source -> ChunkFile.open(source, name), file -> {
                 file.visitRows(chunk.rows, (values, index) -> {
-                    if (Float.isNaN(values[0])) {
-                        throw new ApiException(
-                                ErrorCode.UNAVAILABLE,
-                                "row " + chunk.rows[index] + " of " + chunk.blobName + " is lost");
-                    }
+                    ChunkCopies.checkRowPresent(values, chunk.blobName, chunk.rows[index]);
                     visitor.accept(values, index);
                 });
                 return true;

@@ -106,9 +106,11 @@ public final class ChunkFile implements Closeable {
         RecordReader.streamRows(source, layout, firstRow, firstRow + rowCount, buffer, visitor);
     }
 
-    /** Reads scattered rows; see {@link RecordReader#visitRows}. */
+    /**
+     * Reads scattered rows; see {@link RecordReader#visitRows}. It does not prefetch them, because that maps the file, and
+     * unmapping thousands of chunks per query stalls all threads.
+     */
     public void visitRows(int[] rows, ObjIntConsumer<float[]> visitor) throws IOException {
-        RecordReader.prefetchRows(source, layout, rows);
         new RecordReader().visitRows(source, layout, rows, visitor);
     }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.FloatBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -13,8 +15,12 @@ import java.util.stream.LongStream;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.kernel.Hashes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +66,17 @@ class ChunkFileTest {
 
             assertThat(streamed.array())
                     .isEqualTo(Arrays.copyOfRange(values, firstRow * dimension, endRow * dimension));
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void visitingRowsDoesNotMapTheFile(@TempDir Path directory) throws IOException {
+        Path path = Files.write(directory.resolve("chunk"), writeChunk("a", 1, new float[] {5, 6}));
+        try (ChunkFile chunk = ChunkFile.open(FileByteSource.openMappable(path, System::nanoTime), "a")) {
+            chunk.visitRows(new int[] {1}, (values, _) -> assertThat(values).containsExactly(6));
+
+            assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(path.toString());
         }
     }
 

@@ -124,11 +124,16 @@ final class ShuffleStore implements Workspace.StageState {
         List<PartitionState> states =
                 partitions.stream().map(workspace.getPartitions()::getState).toList();
         ShardMap shardMap = workspace.getValues().getShardMap(job);
-        return TaskSlots.runInSlot(node, MemoryPool.SORTS, () -> {
+        long rowCount = partitions.stream()
+                .mapToLong(index -> workspace.getInput().partitions().get(index).rowCount())
+                .sum();
+        long sortBytes =
+                BuildSizing.estimateEncodedBytes(rowCount, workspace.getInput().dimension());
+        return TaskSlots.runInSlot(node, MemoryPool.SORTS, sortBytes, () -> {
             List<RowBlock> pooledBlocks = new ArrayList<>();
             List<PartitionRows.LoadedRows> loaded = states.stream()
-                    .map(state -> state.getRows().loadRows(rowCount -> {
-                        pooledBlocks.add(blockPool.acquireBlock(rowCount));
+                    .map(state -> state.getRows().loadRows(capacity -> {
+                        pooledBlocks.add(blockPool.acquireBlock(capacity));
                         return pooledBlocks.getLast();
                     }))
                     .toList();

@@ -53,7 +53,7 @@ final class PassRunner<A, R> {
     ReduceTotal<R> runPass(Workspace workspace, BuildJob job, byte[] arguments, List<Integer> partitions) {
         BuildJob forwardedJob = job.forwardFrom(node.getName());
         BuildInput input = workspace.getInput();
-        long rowBytes = (long) input.dimension() * Float.BYTES;
+        long rowBytes = BuildSizing.estimateEncodedBytes(1, input.dimension());
         ReduceTotal<R> total = new ReduceTotal<>(task);
         BalancedPass<R> pass = new BalancedPass<>(
                 node,

@@ -13,7 +13,7 @@ public final class TaskSlots {
         return runInSlot(node, pool, 0, task);
     }
 
-    /** Like {@link #runInSlot(NodeContext, MemoryPool, Supplier)}. A task that was sized for a larger worker takes its {@code taskBytes} instead. */
+    /** Like {@link #runInSlot(NodeContext, MemoryPool, Supplier)}. A task that exceeds a slot takes its {@code taskBytes} instead. */
     public static <T> T runInSlot(NodeContext node, MemoryPool pool, long taskBytes, Supplier<T> task) {
         long slotBytes = node.memory().getLimitBytes(pool) / node.getTaskSlotCount();
         try (var _ = node.memory().reserveBytes(pool, Math.max(slotBytes, taskBytes))) {

@@ -6,8 +6,10 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.StoredRow;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.PartialChunks;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.CatalogReader;
+import org.gngtree.cluster.rows.ChunkCopies;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.Scatter;
 import org.gngtree.cluster.rpc.WorkerLatencies;
@@ -31,7 +33,7 @@ public final class RowFetcher {
     }
 
     public static void registerHandler(NodeContext node, BlobStore store) {
-        node.rpc().registerHandler(READ_ROW, request -> readRow(store, request));
+        node.rpc().registerHandler(READ_ROW, request -> readRow(node, store, request));
     }
 
     public StoredRow fetchRow(String dataset, long id, @Nullable Long knownGeneration) {
@@ -53,20 +55,23 @@ public final class RowFetcher {
                 .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "dataset '" + name + "' has no row " + id));
         return new RowLocation(
                 new RowRequest(chunk, id, catalog.getGeneration(name)),
-                catalog.requireBlob(chunk.blobName()).replicas());
+                PartialChunks.findBlob(catalog, chunk.blobName())
+                        .orElse(catalog.requireBlob(chunk.blobName()))
+                        .replicas());
     }
 
-    private static StoredRow readRow(BlobStore store, RowRequest request) {
+    private static StoredRow readRow(NodeContext node, BlobStore store, RowRequest request) {
         Chunk chunk = request.chunk();
-        return store.readBlob(chunk.blobName(), Scheduler.WorkClass.DISK, source -> {
-            int row = Math.toIntExact(request.id() - chunk.firstId());
-            return new StoredRow(
-                    request.id(),
-                    ChunkFile.open(source, chunk.blobName())
-                            .readRows(row, 1, request.id())
-                            .getValues(),
-                    request.generation());
-        });
+        String name = ChunkCopies.selectFileName(node.getCatalog(), store, chunk.blobName());
+        int row = Math.toIntExact(request.id() - chunk.firstId());
+        float[] values = store.readBlob(
+                name,
+                Scheduler.WorkClass.DISK,
+                source -> ChunkFile.open(source, name)
+                        .readRows(row, 1, request.id())
+                        .getValues());
+        ChunkCopies.checkRowPresent(values, chunk.blobName(), row);
+        return new StoredRow(request.id(), values, request.generation());
     }
 
     private record RowRequest(Chunk chunk, long id, long generation) {}
