@@ -18,7 +18,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
 class RetiredVersionTest {
-    private static final QueryRequest QUERY = QueryRequest.createKnn(new float[2], 10);
+    private static final QueryRequest QUERY = QueryRequest.createKnn(new float[2], 100);
     private static final BuildRequest BUILD =
             new BuildRequest(null, null, null, new ExecutionPlan(null, null, null, ExecutionPlan.RowFiles.NONE));
 

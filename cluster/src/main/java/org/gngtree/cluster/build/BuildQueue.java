@@ -66,11 +66,12 @@ public final class BuildQueue {
         while (leadership.isCurrent()) {
             Catalog catalog = leadership.getCatalog();
             Optional<Build> next = catalog.listEligibleBuilds().stream()
-                    .filter(build -> !waitingIds.contains(build.id()))
+                    // The workers discard the workspaces of all builds but the progressing one, so no other may run.
+                    .filter(build -> build.isProgressing() || !waitingIds.contains(build.id()))
                     .findFirst();
             if (next.isPresent()) {
                 long buildId = next.get().id();
-                Tasks.tryAction("Build " + buildId, () -> runBuild(next.get()));
+                runUntilYield(buildId);
                 if (isUnfinished(buildId)) {
                     waitingIds.add(buildId);
                 } else {
@@ -89,9 +90,37 @@ public final class BuildQueue {
         return leadership.isCurrent() && leadership.getCatalog().isOwnerActive(buildId);
     }
 
+    /** Retries a build that cannot be started or resumed, so that it is overtaken only once it shows why it waits. */
+    private void runUntilYield(long buildId) {
+        long startNanoTime = node.scheduler().getNanoTime();
+        while (isUnfinished(buildId)) {
+            try {
+                runBuild(leadership.getCatalog().requireBuild(buildId));
+                return;
+            } catch (RuntimeException cause) {
+                String reason = String.valueOf(Tasks.toApiException(cause).getMessage());
+                LOG.debug("Build {} cannot run: {}", buildId, reason);
+                node.tasks().sleep(RETRY_DELAY);
+                if (node.tasks().hasElapsed(startNanoTime, YIELD_DELAY)
+                        && Tasks.tryAction("Reporting build " + buildId, () -> reportWaitingReason(buildId, reason))) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Keeps the build's phase and progress, which never go backwards. */
+    private void reportWaitingReason(long buildId, String reason) {
+        if (!reason.equals(
+                leadership.getCatalog().requireBuild(buildId).progress().waitingReason())) {
+            leadership.commitCommand(new BuildCommands.ReportProgress(
+                    buildId, new Build.Progress(0, BuildPhase.QUEUED.getName(), reason, Map.of())));
+        }
+    }
+
     private void runBuild(Build build) {
-        if (build.state() == BuildState.QUEUED) {
-            startBuild(build);
+        if (build.state() == BuildState.QUEUED && !startBuild(build)) {
+            return;
         }
         Catalog catalog = leadership.getCatalog();
         BuildJob job = BuildJob.fromCatalog(catalog, build.id(), false, node.getName());
@@ -108,18 +137,18 @@ public final class BuildQueue {
         });
     }
 
-    private void startBuild(Build build) {
+    /** Returns false if the build waits for disk space, and shows that. */
+    private boolean startBuild(Build build) {
         Catalog catalog =
                 node.catalogClient().awaitRevision(leadership.getCatalog().revision());
         DiskSpace space = new DiskSpace(leadership);
         Optional<String> shortage = findDiskShortage(catalog, build, space);
         if (shortage.isPresent()) {
-            if (!space.hasPendingReports()
-                    && !shortage.get().equals(build.progress().waitingReason())) {
-                leadership.commitCommand(new BuildCommands.ReportProgress(
-                        build.id(), new Build.Progress(0, BuildPhase.QUEUED.getName(), shortage.get(), Map.of())));
+            if (space.hasPendingReports()) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, shortage.get());
             }
-            throw new ApiException(ErrorCode.UNAVAILABLE, shortage.get());
+            reportWaitingReason(build.id(), shortage.get());
+            return false;
         }
         Build.Specification specification = build.specification();
         long limit = BuildSizing.chooseSubtreeRowLimit(
@@ -129,6 +158,7 @@ public final class BuildQueue {
                 catalog.requireDataset(specification.dataset()).dimension());
         leadership.commitCommand(
                 new BuildCommands.StartBuild(build.id(), limit, catalog.computeContentHash(build.id(), limit)));
+        return true;
     }
 
     /** Returns the reason if the reachable workers lack the disk space to start {@code build}. */

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -33,7 +34,8 @@ public record Build(
     /** The highest progress of a build that is not committed. */
     private static final double MAX_UNCOMMITTED_PROGRESS = 0.999;
 
-    boolean isProgressing() {
+    @JsonIgnore
+    public boolean isProgressing() {
         return state == BuildState.RUNNING && progress.waitingReason() == null;
     }
 
