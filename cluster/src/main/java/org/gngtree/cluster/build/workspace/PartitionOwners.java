@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
@@ -45,16 +47,29 @@ public final class PartitionOwners {
         }
     }
 
-    /** Fetches the moves of {@code job}, and returns the function from a partition index to its replicas in order of preference. */
+    /** Fetches the moves of {@code job}, and returns the function from a partition index to its replicas in order of preference. It throws if all are down. */
     public Function<Integer, List<String>> loadReplicaOrder(BuildJob job) {
         Map<Integer, String> owners = values.getMoves(job).ownersByPartition();
         ChunkReplicas replicas = getChunkReplicas();
-        return index -> preferOwner(
-                replicas.isCurrentIn(node.getCatalog())
-                        ? input.orderReplicas(
-                                node, index, replicas.byPartition().get(index))
-                        : input.orderReplicas(node, index),
-                owners.get(index));
+        return index -> requireLiveReplica(
+                index,
+                preferOwner(
+                        replicas.isCurrentIn(node.getCatalog())
+                                ? input.orderReplicas(
+                                        node, index, replicas.byPartition().get(index))
+                                : input.orderReplicas(node, index),
+                        owners.get(index)));
+    }
+
+    /** Each aggregator or relay would otherwise repeat the timeouts of its calls, for each of its own substitutes and halves. */
+    private List<String> requireLiveReplica(int partitionIndex, List<String> replicas) {
+        if (!replicas.isEmpty() && replicas.stream().allMatch(node.catalogClient()::hasHeartbeatTimedOut)) {
+            String chunkName = input.partitions().get(partitionIndex).chunk().blobName();
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "every replica of input file " + chunkName + " is unreachable: " + String.join(", ", replicas));
+        }
+        return replicas;
     }
 
     private ChunkReplicas getChunkReplicas() {
