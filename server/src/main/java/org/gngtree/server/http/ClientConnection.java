@@ -9,9 +9,10 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 
 /** Detects that a client has closed its connection, which Jetty does not read between a request's body and its response. */
-record ClientConnection(Request request, Response response) {
-    /** Reads without blocking. For the thread that serves the request, once it has read the body. */
+record ClientConnection(HttpExchange exchange, Request request, Response response) {
+    /** Blocks only for a body that the route ignores. For the thread that serves the request. */
     boolean isOpen() {
+        exchange.skipIgnoredBody();
         EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
         ByteBuffer buffer = BufferUtil.allocate(1);
         try {

@@ -23,6 +23,7 @@ final class HttpExchange implements Exchange {
     private final Map<String, String> parameters = new LinkedHashMap<>();
     private final InputStream body;
     private @Nullable RequestBody admittedBody;
+    private boolean hasReadBody;
 
     HttpExchange(Request request) {
         this.request = request;
@@ -116,12 +117,21 @@ final class HttpExchange implements Exchange {
 
     @Override
     public <T> T readJson(Class<T> type, int limitBytes) {
+        hasReadBody = true;
         return Objects.requireNonNull(admittedBody).readJson(type, limitBytes);
     }
 
     @Override
     public byte[] readBody(int limitBytes) {
+        hasReadBody = true;
         return Objects.requireNonNull(admittedBody).readBytes(limitBytes);
+    }
+
+    /** Reads the body unless the route has done so, after which no byte on the connection belongs to this request. */
+    void skipIgnoredBody() {
+        if (!hasReadBody) {
+            readBody(ApiLimits.MAX_JSON_BYTES);
+        }
     }
 
     private <T> T parseParameter(String name, Function<String, T> parser, String expectedType) {

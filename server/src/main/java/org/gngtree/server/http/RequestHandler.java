@@ -96,7 +96,7 @@ final class RequestHandler extends Handler.Abstract {
                 RequestContext context = new RequestContext(
                         request.getHeaders().get(ApiHeaders.REQUEST_ID),
                         exchange.getIdempotencyKey(),
-                        new ClientConnection(request, response)::isOpen);
+                        new ClientConnection(exchange, request, response)::isOpen);
                 Object result = context.<@Nullable Object>callAsCurrent(() -> runOperation(route, exchange));
                 Runnable sender = () -> {
                     monitor.recordSuccess(call, result);

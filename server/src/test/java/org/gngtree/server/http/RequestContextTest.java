@@ -2,7 +2,9 @@ package org.gngtree.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -48,6 +50,29 @@ class RequestContextTest {
 
         release.join();
         assertThat(wasConnected).isTrue();
+    }
+
+    @Test
+    void checkOfTheConnectionDoesNotMistakeAnIgnoredBodyForTheNextRequest() throws IOException {
+        fixture.onCall = _ -> {
+            arrival.complete(RequestContext.getCurrent());
+            release.join();
+            RequestContext.getCurrent().checkClientConnected();
+        };
+        try (Socket socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            socket.setTcpNoDelay(true);
+            socket.getOutputStream()
+                    .write("DELETE /v1/datasets/d HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+            arrival.join();
+            socket.getOutputStream().write("{}".getBytes(StandardCharsets.US_ASCII));
+            release.complete(null);
+
+            var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+            assertThat(reply.lines().takeWhile(line -> !line.isEmpty()).toList())
+                    .contains("HTTP/1.1 204 No Content")
+                    .doesNotContain("Connection: close");
+        }
     }
 
     @Test
