@@ -71,7 +71,7 @@ Let C be the starting member, and let at most one disk be stale.
 - **Configurations.** A change commits in the old voters too, so a poll of two or more voters finds it on an intact disk.
   A sole voter has no such witness, hence the poll of all configured members.
 
-Two old copies are outside the guarantee, as are two processes with the same name. `AppliedHistory` limits the harm: each
+Two old copies are outside the guarantee, as are two processes with the same name and [generation](K38-replaced-coordinator-returns.md). `AppliedHistory` limits the harm: each
 member records the index range and the leader process of the last 256 terms that it applied. It refuses to start beside a
 member whose ranges contradict its own, and exits if a poll, an entry or a snapshot does. The record is fsynced once a
 second, so a power loss can hide the last second. A directory of 0.1.0 has no record until its first start.
@@ -83,7 +83,8 @@ Before it exits or waits, a member stores the name of that witness in `raft/witn
 `RatisLog.forceRecovery` appends a configuration with one voter, in the first term of a new *epoch* of 10^9 terms. Terms
 keep increasing, so fencing by term still works. The gate refuses messages of other epochs. A member that finds a log of
 a later epoch discards its own, which may hold conflicting committed entries, and is added again; if it is running, it
-exits first. Each member gets different epochs, so recoveries on two members resolve to one log.
+exits first. Each member gets different epochs, and a recovery supersedes only those that its member
+[knew](K37-abandoned-forced-recovery.md).
 
 The recovered member must lead alone once, but a copy of its directory must not.
 
@@ -116,8 +117,9 @@ need a new snapshot format. Commands already carry the random client id of their
 leader lacks a committed entry, that no member replaces an applied one, and that crashes alone never make a poll of all
 members insufficient.
 
-It omits snapshots, polls whose replies have different ages, a second forced recovery, outdated copies of `cluster.json`,
-the leader ids of ranges, witnesses, which only make fewer polls sufficient, and liveness.
+It also has a second forced recovery, an old `cluster.json` on a restored sole voter, and a replaced process that keeps running.
+With the rules of 0.3.0 it finds K37, K73 and K38 in these. It omits snapshots, polls whose replies have different ages,
+a recovery that is abandoned because it finds a leader, the leader ids of ranges, witnesses, which only make fewer polls sufficient, and liveness.
 
 The first corrections passed all scenario tests. The model then found five more ways to lose an entry:
 
@@ -130,8 +132,8 @@ The first corrections passed all scenario tests. The model then found five more 
 | A member with the term of a new epoch lowered its floor to a log of the old one | 25 | A term needs a log of its epoch |
 
 The third trace was first blamed on the joint configuration that leads to a sole voter. Extending the sole-voter rule to it
-did not remove the trace, but was kept. One needless stop remains: a sole
-voter sends an entry to the member that it is adding and crashes before its own flush. That state equals an old copy.
+did not remove the trace, but was kept. One needless stop remained until [K16](K16-crashes-at-bootstrap.md): a sole
+voter sent an entry to the member that it was adding and crashed before its own flush. That state equals an old copy.
 
 Bounds are members, initial voters (0 for a new group), kind of disk faults, and the maximum commands, elections, fences,
 restarts, disk faults, membership changes and forced recoveries. Counts are measured.
@@ -283,7 +285,7 @@ log, the term file and their directory was delayed on **all** coordinators, in o
 | From the second running member to a ready leader | 6 s | 12 s | 24 s | 34 s | None 150 s after the start |
 
 The five clusters shared three cores. In an earlier series, whose JVMs all started at once, 500 ms gave no leader within
-75 s. This limit is not corrected. Longer timeouts would slow every failover. Skipping the pre-vote's fsync when nothing
+75 s. [K17](K17-slow-fsync.md) later derived the timeouts from the disks. Longer timeouts would slow every failover. Skipping the pre-vote's fsync when nothing
 has changed, and overlapping the candidate's fsync with its request, would raise the limit but not remove it; neither was
 built.
 

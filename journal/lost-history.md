@@ -59,6 +59,8 @@ worker then compared revision numbers, found that it had "reached" the command's
 | A leader whose process has never followed another holds all calls until every member has called, or for a heartbeat interval plus 2 s | The same requests through a restored coordinator, whose marker is as old as its log. Five of seven kinds succeeded there |
 | A command's result names its position, not only its revision | After a forced recovery, a worker read the result from the abandoned history until its next heartbeat |
 
+[K1](K1-old-coordinator-copies.md) later made writes wait for half of the workers, however long that takes.
+
 Holding calls after every election was rejected: the previous leader is usually dead, so each failover would take the full 3 s.
 
 ## Maintenance that waited for builds

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -59,7 +58,7 @@ public final class NodeServer {
     /**
      * Runs the node {@code nodeName} until the process ends. A fatal error ends the process with exit code 1.
      *
-     * @throws IOException if the node cannot start; the caller must then end the process
+     * @throws IOException if the node cannot start, or has been replaced; the caller must then end the process
      */
     public static void run(Path configurationDirectory, String nodeName, Path dataDirectory) throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
@@ -68,8 +67,8 @@ public final class NodeServer {
             SLF4JBridgeHandler.removeHandlersForRootLogger();
             SLF4JBridgeHandler.install();
             Thread.setDefaultUncaughtExceptionHandler(NodeServer::handleUncaughtFailure);
-            server.startNode(directory);
-            new CompletableFuture<Void>().join();
+            throw new IOException(
+                    server.startNode(directory).getReplacementNotice().join());
         }
     }
 
@@ -89,7 +88,7 @@ public final class NodeServer {
         }
     }
 
-    private void startNode(DataDirectory directory) throws IOException {
+    private ClusterNode startNode(DataDirectory directory) throws IOException {
         SecurityConfiguration tokens = configuration.security();
         HttpOptions.Security security =
                 tokens == null ? null : new HttpOptions.Security(files.readCredentials(node.name()), tokens);
@@ -135,6 +134,7 @@ public final class NodeServer {
             ThreadPriority.lowerServicePriorities();
             scheduler.startThread(() -> warmUpKernels(scheduler));
         }
+        return clusterNode;
     }
 
     private ClusterSettings createSettings() {

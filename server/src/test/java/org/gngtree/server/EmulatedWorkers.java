@@ -85,6 +85,7 @@ final class EmulatedWorkers {
         try {
             return new CatalogClient(
                     nodeName,
+                    0,
                     coordinatorAddresses,
                     scheduler,
                     new Rpc(

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs transports with generated credentials. All use one cluster id, so that only TLS can refuse a peer. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -88,6 +89,16 @@ class TransportSecurityTest {
     @ValueSource(booleans = {false, true})
     void refusesServerWithForeignCertificate(boolean jdk) throws IOException {
         assertRefused(createTls(createImpostor(), jdk), createTls(own, jdk));
+    }
+
+    @Test
+    @ExpectedToFail("K31: the key of a replaced or removed node stays valid until all certificates are rotated")
+    void refusesKeyOfReplacedNode() throws IOException {
+        Path configurationDirectory = directory.resolve("own");
+        ClusterInitializer.replaceNode(configurationDirectory, "worker-0", NodeAddress.parse("127.0.0.1:9000"));
+        NodeCredentials current = new ConfigurationDirectory(configurationDirectory).readCredentials("coordinator-0");
+
+        assertRefused(MutualTls.create(current), MutualTls.create(own));
     }
 
     @Test

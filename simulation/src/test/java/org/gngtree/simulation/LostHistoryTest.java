@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
@@ -28,6 +29,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
@@ -108,6 +110,143 @@ class LostHistoryTest {
         assertThat(errorCodes.values()).containsOnly(ErrorCode.RECOVERY_REQUIRED);
     }
 
+    /** The documented order of a start. The workers, which alone have the evidence, come minutes later. */
+    @Test
+    void restoredCoordinatorsTakeNoWriteBeforeTheWorkersStart() {
+        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            runBuild();
+            List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
+            scripted.client.sleep(Duration.ofSeconds(5));
+            workers.forEach(worker -> worker.getMachine().killProcess());
+            restoreCoordinators(restoreLog);
+
+            // The second leader has followed the first.
+            for (int leaderCount = 0; leaderCount < 2; leaderCount++) {
+                scripted.client.sleep(Duration.ofMinutes(1));
+                SimulatedNode coordinator = scripted.cluster.getNode("coordinator-0");
+                assertThatThrownBy(
+                                () -> scripted.client.callNode(coordinator, api -> api.setRetention(DATASET, 5, null)))
+                        .hasMessageContaining("half of the 5 workers");
+                assertThat(findErrorCode(coordinator, ClusterApi::listBuilds)).contains(ErrorCode.UNAVAILABLE);
+                scripted.cluster.getLogGroup().deposeLeader();
+            }
+
+            workers.forEach(scripted.cluster::startNode);
+            scripted.client.sleep(Duration.ofMinutes(1));
+            assertThat(findErrorCode(workers.getFirst(), ClusterApi::listBuilds))
+                    .contains(ErrorCode.RECOVERY_REQUIRED);
+        });
+    }
+
+    @Test
+    void removalOfLostWorkersEndsTheWaitForThem() {
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            scripted.cluster.listNodes(SimulatedNode::isWorker).subList(2, 5).forEach(scripted.cluster::retireNode);
+            restartNodes(node -> !node.isWorker(), () -> {});
+            scripted.client.sleep(Duration.ofSeconds(30));
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            assertThat(findErrorCode(worker, api -> api.setRetention(DATASET, 5, null)))
+                    .contains(ErrorCode.UNAVAILABLE);
+
+            assertThat(findErrorCode(worker, api -> api.removeNode("worker-4", null)))
+                    .isEmpty();
+
+            assertThat(findErrorCode(worker, api -> api.setRetention(DATASET, 5, null)))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void forcedRecoveryReusesNoVersionNumberFileIdOrRowId() {
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            BuildStatus lostBuild = generateAndBuild(2);
+            InputFile lostFile = findLastFile(DATASET);
+            generateRows("other", 1);
+            long lostGeneration = scripted.cluster.getCommittedCatalog().getGeneration("other");
+
+            forceRecovery(restoreLog, scripted.cluster.getLogGroup()::forceRecovery);
+            scripted.convergence.awaitNodes();
+            BuildStatus build = generateAndBuild(3);
+            generateRows("other", 2);
+
+            long firstRowId = findLastFile(DATASET).chunks().getFirst().firstId();
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            assertThat(build.version()).isGreaterThan(lostBuild.version());
+            assertThat(findLastFile(DATASET).id()).isGreaterThan(lostFile.id());
+            assertThat(firstRowId).isGreaterThanOrEqualTo(2 * ROW_COUNT);
+            assertThat(findErrorCode(worker, api -> api.removeFile(DATASET, lostFile.id(), null)))
+                    .contains(ErrorCode.NOT_FOUND);
+            float[] origin = new float[4];
+            assertThat(scripted.client
+                            .callNode(
+                                    worker, api -> api.runQuery(DATASET, QueryRequest.createKnn(origin, 2 * ROW_COUNT)))
+                            .ids())
+                    .containsOnly(LongStream.range(0, ROW_COUNT)
+                            .flatMap(index -> LongStream.of(index, firstRowId + index))
+                            .toArray());
+            assertThat(scripted.cluster.getCommittedCatalog().getGeneration("other"))
+                    .isGreaterThan(lostGeneration);
+            assertThat(findLastFile("other").chunks().getFirst().firstId()).isZero();
+        });
+    }
+
+    /** The second recovery has the higher epoch, but was forced on a coordinator that knew nothing of the first. */
+    @Test
+    void workersRefuseRecoveryThatDoesNotKnowTheirEpoch() {
+        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            forceRecovery(restoreLog, scripted.cluster.getLogGroup()::forceRecovery);
+            scripted.convergence.awaitNodes();
+            generateAndBuild(2);
+            Set<String> files = listVersionFiles();
+
+            forceRecovery(restoreLog, scripted.cluster.getLogGroup()::forceUnrelatedRecovery);
+            scripted.client.sleep(Duration.ofMinutes(3));
+
+            SimulatedNode worker = scripted.cluster.getNode("worker-0");
+            assertThat(findErrorCode(worker, ClusterApi::listBuilds)).contains(ErrorCode.RECOVERY_REQUIRED);
+            assertThat(listVersionFiles()).isEqualTo(files);
+
+            forceRecovery(() -> {}, scripted.cluster.getLogGroup()::forceRecovery);
+            scripted.convergence.awaitNodes();
+            assertThat(findErrorCode(worker, ClusterApi::listBuilds)).isEmpty();
+        });
+    }
+
+    /** The leader that has detected the loss keeps running, cut off from the coordinators with which the operator recovers. */
+    @Test
+    void workerFindsRecoveredLeaderBesideTheStoppedOne() {
+        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            runBuild();
+            restoreCoordinators(restoreLog);
+            scripted.client.sleep(Duration.ofMinutes(1));
+            String stoppedLeader = scripted.cluster.getLogGroup().findLeader().getName();
+            Predicate<String> isOtherCoordinator =
+                    name -> name.startsWith("coordinator") && !name.equals(stoppedLeader);
+            scripted.cluster
+                    .getNetwork()
+                    .addPartition((source, target) -> (source.equals(stoppedLeader) && isOtherCoordinator.test(target))
+                            || (target.equals(stoppedLeader) && isOtherCoordinator.test(source)));
+
+            scripted.cluster.getLogGroup().forceRecovery();
+            scripted.client.sleep(Duration.ofMinutes(1));
+
+            assertThat(findErrorCode(scripted.cluster.getNode("worker-0"), ClusterApi::listBuilds))
+                    .isEmpty();
+        });
+    }
+
     /** The replica of the worker has a higher revision than the command, but from the history that was given up. */
     @Test
     void commandAfterForcedRecoveryIsAnsweredFromTheNewHistory() {
@@ -116,7 +255,7 @@ class LostHistoryTest {
             Runnable restoreLog = scripted.cluster.backUpLog();
             runBuild();
 
-            delayWorkerHeartbeats(Duration.ofSeconds(10));
+            scripted.cluster.getNetwork().delayCalls("worker-0"::equals, "leader.sync", Duration.ofSeconds(10));
             scripted.client.sleep(Duration.ofSeconds(1));
             restartNodes(node -> !node.isWorker(), () -> {
                 restoreLog.run();
@@ -161,7 +300,7 @@ class LostHistoryTest {
         });
     }
 
-    /** The old log grows past the revision of the workers, which reach every node but cannot call the leader. */
+    /** The old log grows past the revision of two workers, which reach every node but cannot call the leader. */
     @Test
     void nodeAdoptsNoConflictingHistoryFromAPeer() {
         scripted.runUnchecked(() -> {
@@ -170,8 +309,12 @@ class LostHistoryTest {
             runBuild();
             long lostRevision = scripted.cluster.getCommittedCatalog().revision();
 
-            delayWorkerHeartbeats(Duration.ofHours(1));
-            restoreCoordinators(restoreLog);
+            Set<String> informedWorkers = Set.of("worker-0", "worker-1");
+            scripted.cluster.getNetwork().delayCalls(informedWorkers::contains, "leader.sync", Duration.ofHours(1));
+            restartNodes(node -> !informedWorkers.contains(node.getName()), () -> {
+                restoreLog.run();
+                deleteMarkers(node -> !informedWorkers.contains(node.getName()));
+            });
             scripted.client.sleep(Duration.ofSeconds(20));
             SimulatedNode coordinator = scripted.cluster.getNode("coordinator-0");
             while (scripted.cluster.getCommittedCatalog().revision() <= lostRevision) {
@@ -180,7 +323,7 @@ class LostHistoryTest {
             scripted.client.sleep(Duration.ofSeconds(10));
 
             QueryRequest query = QueryRequest.createKnn(new float[4], 1);
-            for (SimulatedNode worker : scripted.cluster.listNodes(SimulatedNode::isWorker)) {
+            for (SimulatedNode worker : scripted.cluster.listNodes(node -> informedWorkers.contains(node.getName()))) {
                 assertThat(scripted.client
                                 .callNode(worker, api -> api.runQuery(DATASET, query))
                                 .version())
@@ -269,6 +412,22 @@ class LostHistoryTest {
         }
     }
 
+    private void forceRecovery(Runnable restoreLog, Runnable recovery) {
+        restoreCoordinators(() -> {
+            restoreLog.run();
+            recovery.run();
+        });
+    }
+
+    private InputFile findLastFile(String dataset) {
+        return scripted.cluster
+                .getCommittedCatalog()
+                .requireDataset(dataset)
+                .input()
+                .files()
+                .getLast();
+    }
+
     private void restoreCoordinators(Runnable restoreLog) {
         restartNodes(node -> !node.isWorker(), () -> {
             restoreLog.run();
@@ -295,8 +454,12 @@ class LostHistoryTest {
     }
 
     private void generateRows(long seed) {
+        generateRows(DATASET, seed);
+    }
+
+    private void generateRows(String dataset, long seed) {
         GenerateRequest request = new GenerateRequest(ROW_COUNT, "uniform", seed, 4, null);
-        scripted.client.callWithRetries("generate", api -> api.generateDataset(DATASET, request, "rows-" + seed));
+        scripted.client.callWithRetries("generate", api -> api.generateDataset(dataset, request, "rows-" + seed));
     }
 
     private BuildStatus runBuild() {

@@ -151,7 +151,7 @@ public final class BuildCommands {
             if (build.version() == null) {
                 Dataset dataset = editor.getBase()
                         .requireDataset(build.specification().dataset())
-                        .appendVersion(buildId, shards.size(), treeDigest);
+                        .appendVersion(editor.getBase().computeNumberFloor(), buildId, shards.size(), treeDigest);
                 editor.putBlob(manifest);
                 shards.forEach(editor::putBlob);
                 editor.putDataset(dataset);

@@ -28,6 +28,7 @@ import org.pcollections.TreePMap;
  * @param idempotentResults the result of each request that had an idempotency key or was refused
  * @param tombstones the deleted datasets, by name
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
+ * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
  */
 public record Catalog(
         long revision,
@@ -41,7 +42,8 @@ public record Catalog(
         SortedMap<String, Blob> blobs,
         SortedMap<String, IdempotentResult> idempotentResults,
         SortedMap<String, Dataset.Tombstone> tombstones,
-        @Nullable RequireRecovery requiredRecovery) {
+        @Nullable RequireRecovery requiredRecovery,
+        @Nullable BeginEpoch epochStart) {
 
     static final int MAX_LEADER_COUNT = 1024;
 
@@ -57,6 +59,7 @@ public record Catalog(
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
+            null,
             null);
 
     /** Converts decoded maps once, so that an unchanged map keeps its identity across revisions. */
@@ -94,6 +97,18 @@ public record Catalog(
     /** Returns the recorded loss of commands that forbids a leader of {@code leaderEpoch} to serve requests. */
     public Optional<RequireRecovery> findRequiredRecovery(long leaderEpoch) {
         return Optional.ofNullable(requiredRecovery).filter(recovery -> leaderEpoch <= recovery.epoch());
+    }
+
+    /** Returns whether the operator has accepted the loss of {@code earlierEpoch}, as far as the catalog records that. */
+    public boolean supersedesEpoch(long earlierEpoch) {
+        return earlierEpoch == 0
+                || epochStart == null
+                || epochStart.supersededEpochs().contains(earlierEpoch);
+    }
+
+    /** Returns the number above which new version numbers and file ids lie. */
+    long computeNumberFloor() {
+        return epochStart == null ? 0 : epochStart.computeNumberFloor();
     }
 
     public Dataset requireDataset(String name) {

@@ -23,6 +23,7 @@ public final class CatalogEditor {
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
     private TreePMap<String, Dataset.Tombstone> tombstones;
     private @Nullable RequireRecovery requiredRecovery;
+    private @Nullable BeginEpoch epochStart;
     private RequestCommands.@Nullable ApplyRequest request;
 
     CatalogEditor(Catalog base, long term) {
@@ -37,6 +38,7 @@ public final class CatalogEditor {
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
         tombstones = TreePMap.fromSortedMap(base.tombstones());
         requiredRecovery = base.requiredRecovery();
+        epochStart = base.epochStart();
     }
 
     /** Returns the catalog as it was before the command. */
@@ -57,11 +59,26 @@ public final class CatalogEditor {
                 blobs,
                 idempotentResults,
                 tombstones,
-                requiredRecovery);
+                requiredRecovery,
+                epochStart);
     }
 
     void setRequiredRecovery(RequireRecovery recovery) {
         requiredRecovery = recovery;
+    }
+
+    void setEpochStart(BeginEpoch start) {
+        epochStart = start;
+    }
+
+    /** Returns a dataset without files. After a forced recovery, its generation exceeds that of any lost one of this name. */
+    Dataset createDataset(String name, int dimension) {
+        Dataset.Tombstone tombstone = tombstones.getOrDefault(name, Dataset.Tombstone.NONE);
+        if (tombstone.lastFileId() < base.computeNumberFloor()) {
+            tombstone = new Dataset.Tombstone(tombstone.lastVersionNumber(), base.computeNumberFloor());
+            tombstones = tombstones.plus(name, tombstone);
+        }
+        return Dataset.createEmpty(name, dimension, tombstone);
     }
 
     private List<HistoryPosition> listLeaderStarts(long leaderId) {

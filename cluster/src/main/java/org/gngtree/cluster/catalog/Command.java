@@ -40,6 +40,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(ReplaceShards.class),
     @JsonSubTypes.Type(PartialChunks.SetPartialChunk.class),
     @JsonSubTypes.Type(AgeHistory.class),
+    @JsonSubTypes.Type(BeginEpoch.class),
     @JsonSubTypes.Type(RequireRecovery.class)
 })
 public interface Command {

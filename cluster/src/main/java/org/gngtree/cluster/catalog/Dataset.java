@@ -80,10 +80,11 @@ public record Dataset(
         return new Dataset(name, dimension, input, retainedVersionCount, lastVersionNumber, versions, newSchedule);
     }
 
-    Dataset appendVersion(long buildId, int shardCount, String treeDigest) {
+    Dataset appendVersion(long numberFloor, long buildId, int shardCount, String treeDigest) {
+        long number = Math.max(lastVersionNumber, numberFloor) + 1;
         List<Version> allVersions = new ArrayList<>(versions);
-        allVersions.add(new Version(lastVersionNumber + 1, buildId, shardCount, treeDigest));
-        return new Dataset(name, dimension, input, retainedVersionCount, lastVersionNumber + 1, allVersions, schedule)
+        allVersions.add(new Version(number, buildId, shardCount, treeDigest));
+        return new Dataset(name, dimension, input, retainedVersionCount, number, allVersions, schedule)
                 .retainVersions(retainedVersionCount);
     }
 

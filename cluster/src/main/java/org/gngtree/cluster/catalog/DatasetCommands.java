@@ -26,7 +26,7 @@ public final class DatasetCommands {
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce("remove/" + dataset + "/" + key, "a file removal", () -> {
                 Dataset current = editor.getBase().requireDataset(dataset);
-                if (fileId < 1 || fileId > current.input().lastFileId()) {
+                if (!current.input().wasFileIdIssued(fileId, editor.getBase().computeNumberFloor())) {
                     throw new ApiException(ErrorCode.NOT_FOUND, "dataset '" + dataset + "' has no file " + fileId);
                 }
                 DatasetInput input = current.input().removeFile(fileId, editor.getNextId());
@@ -87,7 +87,11 @@ public final class DatasetCommands {
                 if (Boolean.FALSE.equals(allowsRemovedFiles)) {
                     current.checkRollback(target);
                 }
-                Dataset changed = current.appendVersion(target.buildId(), target.shardCount(), target.treeDigest());
+                Dataset changed = current.appendVersion(
+                        editor.getBase().computeNumberFloor(),
+                        target.buildId(),
+                        target.shardCount(),
+                        target.treeDigest());
                 editor.putDataset(changed);
                 return changed.lastVersionNumber();
             });

@@ -164,6 +164,18 @@ public record DatasetInput(
                 Stream.concat(removedFiles.stream(), removed).distinct().toList());
     }
 
+    /** Returns whether {@code fileId} names a present or removed file. The ids up to {@code numberFloor} have a gap. */
+    boolean wasFileIdIssued(long fileId, long numberFloor) {
+        return fileId <= lastFileId
+                && (fileId > numberFloor || listIdentities().stream().anyMatch(file -> file.id() == fileId));
+    }
+
+    /** Continues the row ids at {@code minRowId} or later, and the file ids above {@code fileIdFloor}. */
+    DatasetInput skipIds(long minRowId, long fileIdFloor) {
+        return new DatasetInput(
+                files, Math.max(nextRowId, minRowId), Math.max(lastFileId, fileIdFloor), schemas, removedFiles);
+    }
+
     DatasetInput withFiles(List<InputFile> newFiles) {
         return new DatasetInput(newFiles, nextRowId, lastFileId, schemas, removedFiles);
     }

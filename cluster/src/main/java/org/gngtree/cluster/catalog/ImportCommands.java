@@ -215,9 +215,8 @@ public final class ImportCommands {
             String name = openImport.dataset();
             checkAppend(
                     catalog, name, openImport.dimension(), openImport.options().schema());
-            Dataset.Tombstone tombstone = catalog.tombstones().getOrDefault(name, Dataset.Tombstone.NONE);
-            Dataset dataset =
-                    catalog.datasets().getOrDefault(name, Dataset.createEmpty(name, openImport.dimension(), tombstone));
+            Dataset dataset = Objects.requireNonNullElseGet(
+                    catalog.datasets().get(name), () -> editor.createDataset(name, openImport.dimension()));
             dataset.input().checkDuplicates(openImport, Boolean.TRUE.equals(checksFileNames));
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED, null, isChecked ? chunkCount : null));

@@ -13,6 +13,7 @@ public record AppliedRevision(long epoch, HistoryPosition position) {
 
     /** Returns whether the node may adopt {@code catalog} from a leader of {@code leaderEpoch}. */
     boolean permitsCatalog(long leaderEpoch, Catalog catalog) {
-        return leaderEpoch > epoch || (leaderEpoch == epoch && catalog.includesPosition(position));
+        return (leaderEpoch > epoch && catalog.supersedesEpoch(epoch))
+                || (leaderEpoch >= epoch && catalog.includesPosition(position));
     }
 }

@@ -38,6 +38,8 @@ public final class CatalogClient {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final String nodeName;
+    private final long generation;
+    private final CompletableFuture<String> replacementNotice = new CompletableFuture<>();
     private final List<String> configuredAddresses;
     private final Scheduler scheduler;
     private final Tasks tasks;
@@ -49,6 +51,8 @@ public final class CatalogClient {
     private final AtomicReference<@Nullable Heartbeat> unsentHeartbeat = new AtomicReference<>();
 
     private volatile boolean isSynchronized;
+    private volatile boolean hasFollowedConfirmedLeader;
+    private volatile @Nullable String unconfirmedReason;
     private volatile long lastSyncNanoTime;
     private volatile Set<String> timedOutNodes = Set.of();
     private volatile Set<String> slowNodes = Set.of();
@@ -57,11 +61,13 @@ public final class CatalogClient {
 
     public CatalogClient(
             String nodeName,
+            long generation,
             List<String> coordinatorAddresses,
             Scheduler scheduler,
             Rpc rpc,
             HistoryMarker historyMarker) {
         this.nodeName = nodeName;
+        this.generation = generation;
         this.replica = new CatalogReplica(historyMarker);
         this.configuredAddresses = coordinatorAddresses;
         this.scheduler = scheduler;
@@ -89,6 +95,16 @@ public final class CatalogClient {
         return isSynchronized;
     }
 
+    /** Returns whether this process has been updated by a leader whose history was known to be the latest. */
+    boolean hasFollowedConfirmedLeader() {
+        return hasFollowedConfirmedLeader;
+    }
+
+    /** Returns a future that completes, with the reason, once the leader has refused this process as replaced. */
+    public CompletableFuture<String> getReplacementNotice() {
+        return replacementNotice;
+    }
+
     /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
     boolean hasLeaderContact(Duration maxDelay) {
         return isSynchronized
@@ -113,7 +129,11 @@ public final class CatalogClient {
     /** Returns a catalog that includes every command committed before the call. */
     public Catalog readLatest() {
         sharedSync.runUntil(() -> isSynchronized);
-        return synchronize(true, null);
+        String reason = synchronize(true, null).unconfirmedReason();
+        if (reason != null) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, reason);
+        }
+        return getCatalog();
     }
 
     /** Returns a catalog with at least {@code revision}, which must be committed. */
@@ -185,24 +205,37 @@ public final class CatalogClient {
         return value;
     }
 
-    /** Tries the coordinators in turn, starting with the last leader, until one replies as the leader. */
+    /**
+     * Tries the coordinators in turn, starting with the last leader, until one replies as the leader. One that requires
+     * a recovery ends the search only after all others were tried, because they may have recovered without it.
+     */
     public <Q, R> R callLeader(RpcMethod<LeaderRequest<Q>, R> method, Q body) {
         long startNanoTime = scheduler.getNanoTime();
         String address = preferredAddress;
+        ApiException recoveryError = null;
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 R reply = rpc.callAddress(address, method, createRequest(body));
                 preferredAddress = address;
                 return reply;
             } catch (ApiException error) {
-                if (!error.getCode().isRetryable() || error.getCode() == ErrorCode.RECOVERY_REQUIRED) {
+                if (error.getCode() == ErrorCode.FORBIDDEN) {
+                    replacementNotice.complete(error.getMessage());
+                    throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
+                }
+                if (!error.getCode().isRetryable()) {
                     throw error;
                 }
+                recoveryError = error.getCode() == ErrorCode.RECOVERY_REQUIRED ? error : recoveryError;
                 List<String> addresses = listCoordinatorAddresses();
                 address = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
                 preferredAddress = address;
-                if (tasks.hasElapsed(startNanoTime, LEADER_SEARCH_TIMEOUT)) {
-                    throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is available: " + error.getMessage());
+                boolean hasTimedOut = tasks.hasElapsed(startNanoTime, LEADER_SEARCH_TIMEOUT);
+                if (recoveryError != null && (hasTimedOut || attemptCount >= addresses.size())) {
+                    throw recoveryError;
+                }
+                if (hasTimedOut) {
+                    throw new ApiException(ErrorCode.UNAVAILABLE, describeMissingLeader(error));
                 }
                 if (attemptCount % addresses.size() == 0) {
                     tasks.sleep(RETRY_DELAY);
@@ -252,8 +285,16 @@ public final class CatalogClient {
         }
     }
 
+    /** {@code lastError} may come from any coordinator, so it rarely has the reason for which a leader refuses commands. */
+    private String describeMissingLeader(ApiException lastError) {
+        String reason = unconfirmedReason;
+        return reason != null && hasLeaderContact(LEADER_SEARCH_TIMEOUT)
+                ? reason
+                : "no leader is available: " + lastError.getMessage();
+    }
+
     private <Q> LeaderRequest<Q> createRequest(Q body) {
-        return new LeaderRequest<>(nodeName, replica.getAppliedRevision(), body);
+        return new LeaderRequest<>(nodeName, generation, replica.getAppliedRevision(), body);
     }
 
     /** The revision alone is not enough: after a forced recovery the replica may have reached it in another history. */
@@ -268,7 +309,7 @@ public final class CatalogClient {
         synchronize(!isSynchronized, unsentHeartbeat.getAndSet(null));
     }
 
-    private Catalog synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
+    private LeaderMethods.SyncReply synchronize(boolean linearizable, @Nullable Heartbeat heartbeat) {
         Catalog requested = getCatalog();
         Set<String> stragglers = new TreeSet<>(unreportedStragglers);
         unreportedStragglers.removeAll(stragglers);
@@ -282,7 +323,11 @@ public final class CatalogClient {
         if (linearizable) {
             isSynchronized = true;
         }
-        return getCatalog();
+        unconfirmedReason = reply.unconfirmedReason();
+        if (reply.unconfirmedReason() == null) {
+            hasFollowedConfirmedLeader = true;
+        }
+        return reply;
     }
 
     /** Includes the registered addresses, so that a replaced coordinator is found without a configuration change. */

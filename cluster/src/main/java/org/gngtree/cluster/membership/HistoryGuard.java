@@ -1,6 +1,7 @@
 package org.gngtree.cluster.membership;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,16 +11,23 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.catalog.BeginEpoch;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.RequireRecovery;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.runtime.SharedAction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Stops every leader of a log that lacks a revision that a node has applied. Thread-safe. See journal/lost-history.md.
  *
- * <p>If this process has never followed a leader, all coordinators may have started from old disks, and their own nodes have no
- * evidence of the loss. Requests then wait until every member has sent one, or has had the time to send a heartbeat.
+ * <p>If this process has never followed a confirmed leader, all coordinators may have started from old disks, and their own nodes have no
+ * evidence of the loss. Requests then wait until every member has sent one, or has had the time to send a heartbeat. The
+ * history stays unconfirmed, and takes no commands, until half of the workers have sent one.
  */
 final class HistoryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
@@ -31,24 +39,31 @@ final class HistoryGuard {
     private final long epoch;
     private final Supplier<Catalog> catalog;
     private final Runnable readBarrier;
-    private final Consumer<RequireRecovery> committer;
+    private final Consumer<Command> committer;
+    private final SharedAction epochStart;
     private final Set<String> uncheckedMembers = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> memberCheck;
     private final AtomicBoolean isLossLogged = new AtomicBoolean();
+    private final AtomicBoolean isWaitLogged = new AtomicBoolean();
+    private volatile boolean isConfirmed;
 
     HistoryGuard(
             NodeContext node,
             long epoch,
+            Set<Long> supersededEpochs,
             Supplier<Catalog> catalog,
             Runnable readBarrier,
-            Consumer<RequireRecovery> committer) {
+            Consumer<Command> committer) {
         this.leaderName = node.getName();
         this.epoch = epoch;
         this.catalog = catalog;
         this.readBarrier = readBarrier;
         this.committer = committer;
+        epochStart = new SharedAction(() -> committer.accept(
+                new BeginEpoch(epoch, supersededEpochs.stream().sorted().toList())));
         logLoss();
-        if (!node.catalogClient().isSynchronized()) {
+        isConfirmed = node.catalogClient().hasFollowedConfirmedLeader();
+        if (!isConfirmed) {
             uncheckedMembers.addAll(catalog.get().members().keySet());
         }
         memberCheck = uncheckedMembers.isEmpty()
@@ -60,6 +75,7 @@ final class HistoryGuard {
 
     /** Returns once {@code request} may be served, or throws. */
     void admitRequest(LeaderRequest<?> request) {
+        beginEpoch();
         AppliedRevision applied = request.applied();
         // A sender that is ahead has heard from a newer leader, unless the barrier proves that there is none.
         if (!applied.permitsCatalog(epoch, catalog.get())) {
@@ -76,6 +92,43 @@ final class HistoryGuard {
         checkHistoryIntact();
     }
 
+    /** Returns once a command may be appended, or throws. */
+    void admitCommand() {
+        beginEpoch();
+        memberCheck.join();
+        checkHistoryIntact();
+        findUnconfirmedReason().ifPresent(reason -> {
+            throw new ApiException(ErrorCode.UNAVAILABLE, reason);
+        });
+    }
+
+    /** Half of the workers include one of every majority, so they expose each lost revision that a majority has applied. */
+    Optional<String> findUnconfirmedReason() {
+        if (isConfirmed) {
+            return Optional.empty();
+        }
+        List<String> workers = catalog.get().members().values().stream()
+                .map(Member::descriptor)
+                .filter(descriptor -> descriptor.role() == NodeRole.WORKER)
+                .map(NodeDescriptor::name)
+                .toList();
+        List<String> silentWorkers =
+                workers.stream().filter(uncheckedMembers::contains).toList();
+        if (2 * silentWorkers.size() <= workers.size()) {
+            isConfirmed = true;
+            return Optional.empty();
+        }
+        String reason =
+                ("the coordinators have restarted, and need half of the %d workers to confirm that their catalog"
+                                + " is the latest, but %d have not called, such as %s; start those, or run 'gngtree node remove'"
+                                + " for the ones that will not return")
+                        .formatted(workers.size(), silentWorkers.size(), silentWorkers.getFirst());
+        if (!isWaitLogged.getAndSet(true)) {
+            LOG.warn("{} takes no writes yet, because {}", leaderName, reason);
+        }
+        return Optional.of(reason);
+    }
+
     boolean hasLostHistory() {
         return findLossMessage().isPresent();
     }
@@ -86,18 +139,24 @@ final class HistoryGuard {
         });
     }
 
+    private void beginEpoch() {
+        checkHistoryIntact();
+        epochStart.runUntil(() -> BeginEpoch.hasBegun(catalog.get(), epoch));
+    }
+
     private Optional<String> findLossMessage() {
         return catalog.get().findRequiredRecovery(epoch).map(RequireRecovery::message);
     }
 
     /** If the commit fails, the sender retries and thus reports the loss again. */
     private void recordLoss(AppliedRevision applied) {
+        long exceededEpoch = Math.max(epoch, applied.epoch());
         String message = "the coordinators have lost committed commands: a node has applied revision "
                 + applied.position().revision() + " of epoch " + applied.epoch() + ", which their log of epoch "
                 + epoch
                 + " lacks; restart them with their latest data directories, or accept the loss with 'gngtree coordinator"
-                + " --force-recovery', repeated until the epoch exceeds " + applied.epoch();
-        committer.accept(new RequireRecovery(applied.epoch(), message));
+                + " --force-recovery', repeated until the epoch exceeds " + exceededEpoch;
+        committer.accept(new RequireRecovery(exceededEpoch, applied.epoch(), message));
         logLoss();
     }
 

@@ -52,11 +52,13 @@ public final class LeaderMethods {
      *
      * @param epoch the epoch of the leader
      * @param transferId the argument for {@link #CONFIRM_RECEIPT} if the update is large
+     * @param unconfirmedReason why the leader's catalog may lack commits; null once it is known to be the latest
      */
     public record SyncReply(
             CatalogUpdate update,
             long epoch,
             @Nullable Long transferId,
             Set<String> timedOutNodes,
-            Set<String> slowNodes) {}
+            Set<String> slowNodes,
+            @Nullable String unconfirmedReason) {}
 }

@@ -5,8 +5,11 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import tools.jackson.databind.JavaType;
 
-/** The envelope of every call to the leader, which serves {@code body} only if its history includes {@code applied}. */
-public record LeaderRequest<Q>(String sender, AppliedRevision applied, Q body) {
+/**
+ * The envelope of every call to the leader, which serves {@code body} only if its history includes {@code applied}, and
+ * lists no node named {@code sender} with a generation above {@code generation}.
+ */
+public record LeaderRequest<Q>(String sender, long generation, AppliedRevision applied, Q body) {
     /** Defines a method for {@link CatalogClient#callLeader}. */
     public static <Q, R> RpcMethod<LeaderRequest<Q>, R> defineMethod(
             String name, Duration timeout, Class<Q> bodyType, Class<R> replyType) {

@@ -25,6 +25,7 @@ import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.Registration;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
@@ -59,7 +60,12 @@ public final class Leadership {
         this.epoch = term / ReplicatedLog.TERMS_PER_EPOCH;
         this.leaderId = node.scheduler().getRandomLong() | 1;
         this.historyGuard = new HistoryGuard(
-                node, epoch, stateMachine::getCatalog, () -> awaitLog(log.awaitReadBarrier()), this::commitCommand);
+                node,
+                epoch,
+                log.getSupersededEpochs(),
+                stateMachine::getCatalog,
+                () -> awaitLog(log.awaitReadBarrier()),
+                command -> appendEntry(command).requireValue());
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
@@ -82,6 +88,7 @@ public final class Leadership {
 
     /** Returns the body of {@code request} once it may be served, or throws if a node has applied a revision that is lost. */
     public <Q> Q admitRequest(LeaderRequest<Q> request) {
+        checkNotReplaced(request.sender(), request.generation());
         historyGuard.admitRequest(request);
         return request.body();
     }
@@ -106,6 +113,12 @@ public final class Leadership {
 
     /** Appends {@code command} within this term and returns its result, which may be a rejection. */
     public CommandResult appendCommand(Command command) {
+        historyGuard.admitCommand();
+        return appendEntry(command);
+    }
+
+    /** Like {@link #appendCommand}, but also while the history is unconfirmed. */
+    private CommandResult appendEntry(Command command) {
         checkHistoryIntact();
         byte[] reply = awaitLog(log.appendCommand(new LogEntry(term, leaderId, command).toBytes()));
         CommandResult result = CommandResult.CODEC.decoder().apply(reply);
@@ -135,7 +148,8 @@ public final class Leadership {
                 slowNodeDetector.addReports(
                         request.stragglers(),
                         node.scheduler().getNanoTime(),
-                        getCatalog().members().size() - timedOutNodes.size()));
+                        getCatalog().members().size() - timedOutNodes.size()),
+                historyGuard.findUnconfirmedReason().orElse(null));
     }
 
     /** Records that the update with {@code transferId} has arrived, which lets the next one start. */
@@ -152,7 +166,10 @@ public final class Leadership {
         return getCatalog().findPosition();
     }
 
-    /** Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. */
+    /**
+     * Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. This also works in
+     * an unconfirmed history, which would otherwise wait for lost workers for ever.
+     */
     public CommandResult removeNode(LeaderMethods.RemovalRequest removal) {
         return Tasks.runWithPermit(removalPermit, () -> {
             awaitLog(log.awaitReadBarrier());
@@ -166,10 +183,10 @@ public final class Leadership {
                     if (!Refusal.isDefinite(error)) {
                         throw error;
                     }
-                    return appendCommand(removal.request().refuseCommand(command, Refusal.fromError(error)));
+                    return appendEntry(removal.request().refuseCommand(command, Refusal.fromError(error)));
                 }
             }
-            return appendCommand(removal.request().wrapCommand(command));
+            return appendEntry(removal.request().wrapCommand(command));
         });
     }
 
@@ -203,6 +220,20 @@ public final class Leadership {
     /** Returns the last heartbeat of {@code name} unless the node is unresponsive. */
     public Optional<Heartbeat> findHeartbeat(String name) {
         return failureDetector.findHeartbeat(name);
+    }
+
+    /** The error code tells {@link CatalogClient} that its process must end. */
+    private void checkNotReplaced(String name, long generation) {
+        long latestGeneration = findGeneration(name);
+        if (generation < latestGeneration) {
+            throw new ApiException(
+                    ErrorCode.FORBIDDEN, NodeDescriptor.describeReplacement(name, generation, latestGeneration));
+        }
+    }
+
+    private long findGeneration(String name) {
+        Member member = getCatalog().members().get(name);
+        return member == null ? 0 : member.descriptor().resolveGeneration();
     }
 
     private void commitRegistrations() {

@@ -30,6 +30,7 @@ public record NodeContext(
         Rpc rpc = new Rpc(self.address(), runtime.transport(), tasks, settings.memoryBytes());
         CatalogClient catalogClient = new CatalogClient(
                 self.name(),
+                self.resolveGeneration(),
                 settings.coordinatorAddresses(),
                 scheduler,
                 rpc,

@@ -141,6 +141,11 @@ public final class ClusterNode {
         }
     }
 
+    /** Returns a future that completes, with the reason, if this process must end because a replacement has its name. */
+    public CompletableFuture<String> getReplacementNotice() {
+        return node.catalogClient().getReplacementNotice();
+    }
+
     public ClusterApi getApi() {
         return api;
     }

@@ -1,0 +1,50 @@
+package org.gngtree.cluster.catalog;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.gngtree.cluster.runtime.ReplicatedLog;
+
+/**
+ * The first command after a forced recovery. The lost commands may have issued version numbers, file ids and row ids
+ * that clients still hold, so all of these continue in a range of their own.
+ *
+ * @param supersededEpochs the epochs whose loss the operator has accepted, in ascending order
+ */
+public record BeginEpoch(long epoch, List<Long> supersededEpochs) implements Command {
+    /** Keeps the row ids of 2,800 epochs below 2^48, which is the limit for sorting them. */
+    private static final long ROW_IDS_PER_EPOCH = 100_000_000_000L;
+
+    /** Returns whether {@code catalog} has applied a command of {@code epoch}. */
+    public static boolean hasBegun(Catalog catalog, long epoch) {
+        return catalog.lastId() / ReplicatedLog.TERMS_PER_EPOCH >= epoch;
+    }
+
+    @Override
+    public long applyTo(CatalogEditor editor) {
+        Catalog base = editor.getBase();
+        if (hasBegun(base, epoch)) {
+            return 0;
+        }
+        Stream<Long> inherited = Stream.concat(
+                Stream.ofNullable(base.epochStart()).flatMap(start -> start.supersededEpochs.stream()),
+                Stream.ofNullable(base.requiredRecovery())
+                        .map(recovery -> Objects.requireNonNullElse(recovery.lostEpoch(), recovery.epoch())));
+        editor.setEpochStart(new BeginEpoch(
+                epoch,
+                Stream.concat(supersededEpochs.stream(), inherited)
+                        .distinct()
+                        .sorted()
+                        .toList()));
+        for (Dataset dataset : base.datasets().values()) {
+            editor.putDataset(
+                    dataset.withInput(dataset.input().skipIds(epoch * ROW_IDS_PER_EPOCH, computeNumberFloor())));
+        }
+        return 0;
+    }
+
+    /** Returns the number above which the version numbers and file ids of this epoch lie. */
+    long computeNumberFloor() {
+        return epoch * ReplicatedLog.TERMS_PER_EPOCH;
+    }
+}

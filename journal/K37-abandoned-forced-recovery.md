@@ -1,0 +1,32 @@
+# K37: an abandoned forced recovery erased a completed one
+
+**Found by** an independent model tester (operator).
+
+**How it showed.** `--force-recovery` ran on coordinator-2, which was not started. The procedure was then completed on coordinator-0, and
+rows and a version were acknowledged. When coordinator-2 started, the others discarded their logs, and the worker deleted the chunks.
+
+**Cause.** An epoch's number comes from the member's index, not from the order of the recoveries, and any higher epoch won, among the
+coordinators and on the workers.
+
+**Fix.**
+
+- A recovery supersedes only the epochs that its member knew (`KnownEpochs`, in `raft/epochs`). Two epochs of which neither supersedes the
+  other are a conflict. A second recovery after that conflict knows both, and so resolves it.
+- A conflict stops only the weaker side: an unused recovery yields to any history, and a sole voter to a group (`MemberState.yieldsTo`). The
+  yielding member keeps its log and says how to rejoin.
+- The same mistake needs no second recovery: the group may simply continue after the command. A recovered member that finds a leader before it
+  has led now counts as abandoned for good, and no member discards its log for a recovery that has not led.
+- `BeginEpoch` copies the superseded epochs into the catalog. A node that has applied another epoch stops the leader with `recovery_required`.
+
+**Rejected.** An unused recovery could discard its own log and rejoin, as the report proposed. But it may be the one that the operator chose,
+with the longest log, and its term would have to decrease.
+
+**What no fix can cover.** Let a recovery be forced on A, let the others then acknowledge commands in their old epoch, and let A first start
+while they have no leader. Now let the others acknowledge the same commands *before* the recovery is forced on the lagging A, which is the
+documented use. All disks and messages are equal in both runs, and only wall clocks order the two events. The recovery must win in the second
+run, so it wins in the first. The others' logs are then in `raft/backup`. The manual says to erase a directory whose recovery is given up.
+
+**Cost.** A recovery waits if the operator has not stopped the other coordinators, and must then be forced again. An abandoned member needs
+an empty directory. One small new file, and catalog format 5.
+
+**Tests.** `AbandonedRecoveryTest`, `LostHistoryTest.workersRefuseRecoveryThatDoesNotKnowTheirEpoch`, and the second recovery in `RejoinModel`.
