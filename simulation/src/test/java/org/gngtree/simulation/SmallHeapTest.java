@@ -193,7 +193,7 @@ class SmallHeapTest {
     @Test
     void sortRunsAreSizedWithTheIdsOfTheirRows() {
         int rowCount = 5 * TENTH_HEAP_ROW_COUNT;
-        List<String> scratchFileNames = new ArrayList<>();
+        List<Integer> scratchFileSizes = new ArrayList<>();
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
         scripted.cluster.addListener(new ClusterListener() {
             @Override
@@ -202,19 +202,20 @@ class SmallHeapTest {
                     SimulatedDisk.Operation operation,
                     String fileName,
                     @Nullable SimulatedFile file) {
-                // Every other temporary file is renamed.
+                // Other large temporary files are renamed.
                 if (operation == SimulatedDisk.Operation.DELETE && fileName.startsWith("tmp-")) {
-                    scratchFileNames.add(fileName);
+                    scratchFileSizes.add(file.getSize());
                 }
             }
         });
         scripted.runScenario(() -> {
-            importAndBuild(scripted, rowCount);
+            scripted.importer.uploadDistinctRows(rowCount);
+            awaitCommit(scripted, scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 100, LEAF_SIZE)));
             scripted.convergence.awaitStorage();
         });
 
-        assertThat(scratchFileNames)
-                .hasSizeGreaterThanOrEqualTo((int) (BuildSizing.estimateEncodedBytes(rowCount, 2) / (HEAP_BYTES / 32)));
+        // The file holds the values and the packed ids of its run.
+        assertThat((long) Collections.max(scratchFileSizes)).isBetween(HEAP_BYTES / 32 / 4, HEAP_BYTES / 32 / 2);
     }
 
     @Test
