@@ -10,6 +10,8 @@
 spaces stand for the missing ones, or only the last column is absent and holds text in row 0. Refusing every short row would have refused
 pandas' empty last label.
 
-**Cost.** Aligned text with an optional last column is refused.
+With other separators, a row that lacks a separator shifts its columns in the same way. It is refused if the column after the vector holds a number in row 0.
+
+**Cost.** Aligned text with an optional last column is refused, as is a row that omits a numeric column after the vector together with its separator.
 
 **Tests.** `TextRowsTest.refusesTextWithTheCause` and `readsOrdinaryText`.

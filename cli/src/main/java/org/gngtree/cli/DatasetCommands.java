@@ -1,5 +1,6 @@
 package org.gngtree.cli;
 
+import java.io.IOException;
 import java.util.Map;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
@@ -67,7 +68,8 @@ final class DatasetCommands {
     void removeFile(
             @Parameters(paramLabel = "NAME", description = "The dataset.") String name,
             @ArgGroup(multiplicity = "1") FileSelector file,
-            @Mixin ConnectionOptions connection) {
+            @Mixin ConnectionOptions connection)
+            throws IOException {
         try (GngTreeClient client = connection.createClient()) {
             console.printResult(client.removeFile(name, file.resolveFileId(client, name)));
         }

@@ -1,11 +1,13 @@
 package org.gngtree.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cli.ingest.FileNames;
+import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,12 +24,13 @@ final class FileSelector {
     @Nullable
     String name;
 
-    long resolveFileId(ClusterApi client, String dataset) {
+    long resolveFileId(ClusterApi client, String dataset) throws IOException {
         if (id != null) {
             return id;
         }
         // An import records the absolute path of a local file. Releases before 0.3.0 did not resolve its links.
-        String path = Path.of(String.valueOf(name)).toAbsolutePath().normalize().toString();
+        String path = LocalFile.normalizePath(Path.of(String.valueOf(name)).toAbsolutePath())
+                .toString();
         List<String> names = List.of(String.valueOf(name), path, FileNames.resolveLinks(path));
         List<Long> ids = client.listFiles(dataset).stream()
                 .filter(file -> !file.removed() && names.contains(file.name()))

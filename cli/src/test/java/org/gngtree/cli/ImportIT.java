@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Imports files into one real cluster, whose workers may read the directory {@code shared} and a local SeaweedFS. */
@@ -263,6 +264,17 @@ class ImportIT {
                 .assertFailure("are normalized");
         runApiCommand("dataset", "import", "raw", file, "--normalize").assertFailure("import without --normalize");
         assertSameDigest("unit", Files.writeString(directory.resolve("unit.csv"), "0.6,0.8\n0.6,0.8\n"));
+    }
+
+    @Test
+    @ExpectedToFail("K12: a query of a normalized dataset is not scaled to length 1")
+    void rawQueryFindsItsNormalizedRowAtDistanceZero() throws IOException {
+        Path file = Files.writeString(shared.resolve("raw-query.csv"), "3.0,4.0\n");
+        importRows("raw-query", file, "--normalize");
+        runApiCommand("build", "submit", "raw-query", "--wait").assertSuccess();
+
+        assertThat(runApiCommand("query", "raw-query", "--file", file, "--k", 1).parseHits())
+                .containsExactly("[0] [0.0]");
     }
 
     @Test

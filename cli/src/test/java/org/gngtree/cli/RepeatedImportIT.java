@@ -1,27 +1,38 @@
 package org.gngtree.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.storage.ContentDigest;
+import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeated import into a real cluster neither duplicates rows nor keeps those of a changed file. */
 class RepeatedImportIT {
@@ -66,13 +77,7 @@ class RepeatedImportIT {
     void arrayWithoutRowsDoesNotMakeARepetitionAppend() throws IOException {
         Path rows = writeFile("1.csv", "1.5,2.5\n");
         Path empty = writeEmptyArray();
-        Console console =
-                new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
-        try (GngTreeClient client = createClient()) {
-            // Without the acknowledgement, this is a command that was killed after its commit.
-            new FileImport(client, console, new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false))
-                    .importFiles(List.of(LocalFile.describeFile(rows), LocalFile.describeFile(empty)));
-        }
+        importWithoutAcknowledgement(rows, empty);
 
         assertRowCount(runImport(directory), 1);
     }
@@ -84,6 +89,215 @@ class RepeatedImportIT {
 
         assertRowCount(importNewFiles(), 1);
         assertRowCount(importNewFiles(), 1);
+    }
+
+    @Test
+    void repetitionIsRecognizedAlthoughALinkHasAnotherTarget() throws IOException {
+        writeFile("mount-a/1.csv", "1.5,2.5\n");
+        writeFile("mount-b/1.csv", "1.5,2.5\n");
+        Path file = setLink("data", "mount-a").resolve("1.csv");
+        importWithoutAcknowledgement(file);
+
+        setLink("data", "mount-b");
+
+        assertRowCount(runImport(file), 1);
+        assertRowCount(runImport(file), 2);
+    }
+
+    /** The key is that of releases 0.2.0 and 0.3.0, whose interrupted imports a later release must find. */
+    @Test
+    void keyDependsOnlyOnTheCommandAndTheContents() throws IOException {
+        writeFile("mount/1.csv", "1.5,2.5\n");
+        Path file = setLink("data", "mount").resolve("1.csv");
+        importWithoutAcknowledgement(file);
+
+        try (GngTreeClient client = createClient()) {
+            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
+            String key = ContentDigest.digestText(
+                    ("{\"dimension\":2,\"expected_row_count\":1,\"labelled\":false,\"fingerprints\":{\"%s\":\"%s\"},"
+                                    + "\"allow_duplicates\":true,\"column_names\":[],\"normalized\":false}")
+                            .formatted(file, fingerprint));
+            ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true);
+
+            assertThat(client.beginImport(dataset, request, key + "-0").unacknowledged())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void openImportIsNotResumedUnderOtherFileNames() {
+        try (GngTreeClient client = createClient()) {
+            long importId = client.beginImport(dataset, new ImportRequest(2, 1, false, Map.of("a", "1"), true), "key")
+                    .id();
+
+            assertThatThrownBy(() ->
+                            client.beginImport(dataset, new ImportRequest(2, 1, false, Map.of("b", "1"), true), "key"))
+                    .hasMessageContaining("import abort " + importId);
+            client.abortImport(importId);
+        }
+    }
+
+    @Test
+    void repetitionAppendsNothingAfterOneFileWasRemoved() throws IOException {
+        importWithoutAcknowledgement(writeFile("1.csv", "1.5,2.5\n"), writeFile("2.csv", "3.5,4.5\n"));
+        runCommand("remove-file", "--id", 2).assertSuccess();
+
+        CommandResult repetition = runImport(directory);
+
+        assertRowCount(repetition, 1);
+        assertThat(repetition.err()).contains("nothing was appended", "1 of them");
+    }
+
+    @Test
+    void removalResolvesALinkBeforeItsParent() throws IOException {
+        writeFile("1.csv", "1.5,2.5\n");
+        Path removed = writeFile("archive/1.csv", "3.5,4.5\n5.5,6.5\n");
+        assertRowCount(runImport(directory), 3);
+        Files.createDirectory(directory.resolve("archive/2026"));
+        Files.delete(removed);
+
+        assertRowCount(
+                runCommand(
+                        "remove-file",
+                        "--file",
+                        setLink("latest", "archive/2026").resolve("../1.csv")),
+                1);
+    }
+
+    /** The texts are a corrected header, a copy of the other file, and only a header. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b,a\n3.5,4.5\n", "a,b\n1.5,2.5\n", "a,b\n"})
+    void changedFileIsRefusedAlthoughItHasNoNewRows(String text) throws IOException {
+        writeFile("1.csv", "a,b\n1.5,2.5\n");
+        writeFile("2.csv", "a,b\n3.5,4.5\n");
+        assertRowCount(importNewFiles(), 2);
+
+        writeFile("2.csv", text);
+
+        importNewFiles().assertFailure("2.csv", "same path", "--id 2");
+        runCommand("remove-file", "--id", 2).assertSuccess();
+        importNewFiles().assertSuccess();
+    }
+
+    @Test
+    void filesThatExchangeTheirNamesAreSkipped() throws IOException {
+        writeFile("1.csv", "1.5,2.5\n");
+        writeFile("2.csv", "3.5,4.5\n");
+        assertRowCount(importNewFiles(), 2);
+
+        writeFile("1.csv", "3.5,4.5\n");
+        writeFile("2.csv", "1.5,2.5\r\n");
+
+        assertRowCount(importNewFiles(), 2);
+    }
+
+    @Test
+    void labelsThatTheDatasetLacksAreRefused() throws IOException {
+        writeFile("1.csv", "a,b,note\n1.5,2.5,x\n");
+        assertRowCount(importNewFiles("--ignore-column=note"), 1);
+
+        importNewFiles("--label-column=note").assertFailure("same bytes");
+    }
+
+    @Test
+    void sameBytesInAnotherFormatAreRefused() throws IOException {
+        Path file = Files.write(directory.resolve("1.u8bin"), new byte[] {1, 0, 0, 0, 1, 0, 0, 0, -1});
+        assertRowCount(importNewFiles(), 1);
+
+        Files.move(file, directory.resolve("1.i8bin"));
+
+        importNewFiles().assertFailure("same bytes");
+    }
+
+    @Test
+    void fileWithOnlyTheHeaderOfAHeldFileIsSkipped() throws IOException {
+        writeFile("1.csv", "embedding\n\"[1.5, 2.5]\"\n");
+        writeFile("2.csv", "embedding\n");
+
+        assertRowCount(importNewFiles(), 1);
+        assertRowCount(importNewFiles(), 1);
+    }
+
+    @Test
+    void integerColumnsOfTheDatasetNeedNoOption() throws IOException {
+        writeFile("1.csv", "depth,x\n10,0.5\n20,1.5\n");
+        assertRowCount(importNewFiles("--allow-integer-columns"), 2);
+        writeFile("2.csv", "depth,x\n30,0.5\n40,1.5\n");
+
+        assertRowCount(importNewFiles(), 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renamedPartialCopyIsRefused(boolean importsPartFirst) throws IOException {
+        String whole = formatRows(0, 100);
+        String part = whole.substring(0, whole.indexOf("\n60.5") - 1);
+        writeFile("1.csv", importsPartFirst ? part : whole);
+        importNewFiles().assertSuccess();
+
+        writeFile("2.csv", importsPartFirst ? whole : part);
+
+        importNewFiles().assertFailure("2.csv", "--id 1");
+    }
+
+    @Test
+    void fileThatSharesOnlyItsFirstRowsIsAppended() throws IOException {
+        writeFile("1.csv", formatRows(0, 100));
+        assertRowCount(importNewFiles(), 100);
+        writeFile("2.csv", formatRows(0, 20) + formatRows(200, 280));
+
+        assertRowCount(importNewFiles(), 200);
+    }
+
+    @Test
+    @ExpectedToFail("K5: a renamed file whose first row has changed counts as a new one")
+    void renamedFileWithAnotherFirstRowIsRefused() throws IOException {
+        writeFile("1.csv", formatRows(0, 100));
+        assertRowCount(importNewFiles(), 100);
+        writeFile("2.csv", formatRows(1, 100));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+
+    /** Releases before 0.4.0 recorded the name of a link. */
+    @Test
+    void newTargetOfARecordedLinkIsAppended() throws IOException {
+        try (GngTreeClient client = createClient()) {
+            long importId =
+                    client.beginImport(dataset, new ImportRequest(1, 1), null).id();
+            client.uploadChunk(importId, 0, directory.resolve("latest.csv").toString(), new byte[Float.BYTES]);
+            client.commitImport(importId, 1);
+        }
+        writeFile("1.csv", "0.0\n");
+        writeFile("2.csv", "1.5\n");
+        setLink("latest.csv", "2.csv");
+
+        assertRowCount(importNewFiles(), 2);
+    }
+
+    /** Leaves the state of a command that was killed after its commit. */
+    private void importWithoutAcknowledgement(Path... paths) throws IOException {
+        List<InputFile> inputs = new ArrayList<>();
+        for (Path path : paths) {
+            inputs.add(LocalFile.describeFile(path));
+        }
+        Console console =
+                new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
+        try (GngTreeClient client = createClient()) {
+            new FileImport(client, console, new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false))
+                    .importFiles(inputs);
+        }
+    }
+
+    private Path setLink(String name, String target) throws IOException {
+        Files.deleteIfExists(directory.resolve(name));
+        return Files.createSymbolicLink(directory.resolve(name), Path.of(target));
+    }
+
+    private static String formatRows(int firstRow, int endRow) {
+        return IntStream.range(firstRow, endRow)
+                .mapToObj(row -> row + ".5,0.25\n")
+                .collect(Collectors.joining());
     }
 
     private Path writeEmptyArray() throws IOException {
@@ -101,8 +315,12 @@ class RepeatedImportIT {
     }
 
     private CommandResult runImport(Object... arguments) {
+        return runCommand("import", arguments);
+    }
+
+    private CommandResult runCommand(String command, Object... arguments) {
         return CommandResult.runInProcess(Stream.concat(
-                        Stream.of("dataset", "import", dataset, "--json", "--endpoint", endpoint),
+                        Stream.of("dataset", command, dataset, "--json", "--endpoint", endpoint),
                         Arrays.stream(arguments))
                 .toArray());
     }

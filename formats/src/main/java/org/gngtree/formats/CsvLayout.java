@@ -40,7 +40,7 @@ record CsvLayout(
         if (separator == ',' && options.hasDecimalComma() == null && valuesIndex < sample.size()) {
             checkSingleColumn(location, sample, valuesIndex);
         }
-        int headerIndex = findHeader(location, csvSample, options);
+        int headerIndex = CsvHeader.findHeader(location, csvSample, options);
         int dataIndex = Math.max(headerIndex + 1, valuesIndex);
         if (dataIndex == sample.size()) {
             if (csvSample.hasInvalidQuotes()) {
@@ -78,6 +78,14 @@ record CsvLayout(
                 names,
                 index -> index < firstRow.size() && firstRow.get(index).startsWith("["),
                 headerIndex >= 0 ? options : options.withColumnOrder(List.of()));
+        // A leading record that resembles a comment is a row if its first field is a label.
+        int firstRowIndex = IntStream.range(headerIndex + 1, dataIndex)
+                .filter(index -> Arrays.stream(columns.vectorIndexes())
+                        .allMatch(column -> column < sample.get(index).size()
+                                && DecimalNumbers.isValue(sample.get(index).get(column))))
+                .filter(index -> sample.get(index).size() == firstRow.size())
+                .findFirst()
+                .orElse(dataIndex);
         List<List<String>> rows = sample.subList(dataIndex, sample.size()).stream()
                 .filter(fields -> !CsvRecords.isComment(fields, separator))
                 .toList();
@@ -85,6 +93,10 @@ record CsvLayout(
                 location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         if (headerIndex < 0 && options.hasHeader() == null) {
             NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
+        } else if (Boolean.TRUE.equals(options.hasHeader())
+                && headerIndex < valuesIndex
+                && csvSample.resemblesSentence(headerIndex)) {
+            NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
         }
         List<String> numbers = sample.stream()
                 .skip(dataIndex)
@@ -94,7 +106,7 @@ record CsvLayout(
                 .filter(DecimalNumbers::isNumber)
                 .toList();
         return Optional.of(new CsvLayout(
-                separator, detectDecimalMark(location, numbers, options), dataIndex, headerIndex, names, columns));
+                separator, detectDecimalMark(location, numbers, options), firstRowIndex, headerIndex, names, columns));
     }
 
     boolean hasHeader() {
@@ -121,64 +133,6 @@ record CsvLayout(
                     location,
                     "can be one column with decimal commas or two columns of integers; pass --decimal-comma=true or --decimal-comma=false");
         }
-    }
-
-    /** Returns the index of the header, or -1. Only comments and records without any value are ever skipped as titles. */
-    private static int findHeader(String location, CsvSample csvSample, ReadOptions options)
-            throws InvalidVectorFileException {
-        List<List<String>> sample = csvSample.records();
-        int valuesIndex = csvSample.findFirstValues();
-        if (Boolean.FALSE.equals(options.hasHeader()) || valuesIndex == sample.size()) {
-            return -1;
-        }
-        List<String> values = sample.get(valuesIndex);
-        List<String> textNames = options.listNamedColumns().stream()
-                .filter(name -> !DecimalNumbers.isNumber(name))
-                .toList();
-        for (int index = valuesIndex - 1; index >= 0 && !textNames.isEmpty(); index--) {
-            List<String> candidate = csvSample.getNames(index);
-            // A row of units can lie between the header and the values.
-            if (candidate.size() >= values.size()
-                    && textNames.stream().allMatch(name -> ColumnSelection.indexOfName(candidate, name) >= 0)) {
-                return index;
-            }
-        }
-        if (valuesIndex > 0 && isHeader(csvSample, valuesIndex - 1, values.size(), options)) {
-            return valuesIndex - 1;
-        }
-        boolean hasNames = textNames.stream().anyMatch(name -> ColumnSelection.indexOfName(values, name) >= 0);
-        boolean isNumbered = isColumnNumbering(values);
-        if (Boolean.TRUE.equals(options.hasHeader())
-                || hasNames
-                || (isNumbered && values.getFirst().isEmpty())) {
-            return valuesIndex;
-        }
-        if (isNumbered) {
-            throw new InvalidVectorFileException(
-                    location,
-                    0,
-                    "counts 0, 1, ..., so it can be a header or a vector; pass --header=true or --header=false");
-        }
-        return -1;
-    }
-
-    /** A comment is free text unless it has one name per column and no number. */
-    private static boolean isHeader(CsvSample sample, int index, int columnCount, ReadOptions options) {
-        List<String> names = sample.getNames(index);
-        if (CsvRecords.isComment(sample.records().get(index), sample.separator())) {
-            return names.size() == columnCount
-                    && (Boolean.TRUE.equals(options.hasHeader())
-                            || names.stream().noneMatch(DecimalNumbers::isNumber));
-        }
-        return names.size() >= columnCount || (names.size() > 1 && names.size() == columnCount - 1);
-    }
-
-    /** Recognizes the default column names of pandas. */
-    private static boolean isColumnNumbering(List<String> fields) {
-        List<String> numbers = fields.stream().filter(DecimalNumbers::isNumber).toList();
-        return numbers.size() > 1
-                && IntStream.range(0, numbers.size())
-                        .allMatch(index -> numbers.get(index).equals(String.valueOf(index)));
     }
 
     private static void checkHeader(String location, List<String> names, List<String> firstRow)

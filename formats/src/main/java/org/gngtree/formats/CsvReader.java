@@ -25,7 +25,7 @@ final class CsvReader extends RecordReader {
     private final BitSet vectorColumns = new BitSet();
 
     private List<String> lastFields = List.of();
-    private boolean endsWithTextColumn;
+    private List<String> firstFields = List.of();
     private long recordCount;
 
     private CsvReader(InputFile input, CsvLayout layout, ReadOptions options) throws IOException {
@@ -70,9 +70,12 @@ final class CsvReader extends RecordReader {
             throw createRowError("has " + fields.size() + " fields, but the file has " + columnCount
                     + " columns: the row has another dimension, is truncated or is not data");
         }
-        if (layout.separator() == ' ' && fields.size() < columnCount && !lacksOnlyLastFields(fields)) {
+        if (fields.size() < columnCount && !lacksOnlyLastFields(fields)) {
             throw createRowError("has " + fields.size() + " fields, but the file has " + columnCount
-                    + " columns, and spaces do not show which value is missing");
+                    + " columns, and its separators do not show which value is missing");
+        }
+        if (layout.columns().isAllScalars()) {
+            checkMargin(fields);
         }
         for (int index : vectorIndexes) {
             String field = CsvRecords.stripField(fields.get(index));
@@ -130,9 +133,7 @@ final class CsvReader extends RecordReader {
                 }
                 if (isRow) {
                     truncationCheck.addRow(fields, records.getWrittenFields().size());
-                    endsWithTextColumn |= fields.size() == layout.columnNames().size()
-                            && getRowNumber() == 0
-                            && !DecimalNumbers.isValue(fields.getLast());
+                    firstFields = firstFields.isEmpty() ? fields : firstFields;
                     lastFields = fields;
                     return fields;
                 }
@@ -151,14 +152,38 @@ final class CsvReader extends RecordReader {
     }
 
     /**
-     * Returns whether the {@code fields} of a short, space-separated row are known to be in their columns: single spaces
-     * separate them, and either trailing spaces stand for the others, or only the text of the last column is absent.
+     * Returns whether the {@code fields} of a short row are known to be in their columns: trailing separators stand for the
+     * others, or a missing coordinate would have moved text into the vector. A run of spaces can hide an empty field.
      */
     private boolean lacksOnlyLastFields(List<String> fields) {
         List<String> writtenFields = records.getWrittenFields();
         int columnCount = layout.columnNames().size();
+        int nextIndex = vectorColumns.length();
+        boolean hasNumberAfterVector = nextIndex < firstFields.size()
+                && DecimalNumbers.isValue(CsvRecords.stripField(firstFields.get(nextIndex)));
+        if (layout.separator() != ' ') {
+            return writtenFields.size() >= columnCount
+                    || !hasNumberAfterVector
+                    || fields.get(nextIndex - 1).endsWith("]");
+        }
         return writtenFields.subList(0, fields.size()).equals(fields)
-                && (writtenFields.size() == columnCount || (endsWithTextColumn && fields.size() == columnCount - 1));
+                && (writtenFields.size() == columnCount
+                        || (fields.size() == columnCount - 1
+                                && firstFields.size() == columnCount
+                                && !hasNumberAfterVector));
+    }
+
+    /** Without a header, only the sample has shown that the leading columns hold no data. */
+    private void checkMargin(List<String> fields) throws InvalidVectorFileException {
+        for (int index = 0;
+                !layout.hasHeader() && layout.columnNames().get(index).isEmpty();
+                index++) {
+            if (!CsvRecords.stripField(fields.get(index)).isEmpty()) {
+                throw createRowError(
+                        "has " + DecimalNumbers.quoteText(fields.get(index)) + " in column " + (index + 1)
+                                + ", in which the first rows have no value; if it is no coordinate, list the others with --vector-column");
+            }
+        }
     }
 
     /** Skips the coordinates of a row, in which a line break makes an invalid number. */

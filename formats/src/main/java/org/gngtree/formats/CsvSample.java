@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,10 +17,16 @@ import org.gngtree.formats.storage.InputFile;
 /**
  * The first records of delimited text, with stripped fields.
  *
+ * @param spacedRecords the indexes of the records in which a space follows a separator
  * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
  * @param isWholeFile whether the file has no further records
  */
-record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQuotes, boolean isWholeFile) {
+record CsvSample(
+        char separator,
+        List<List<String>> records,
+        BitSet spacedRecords,
+        boolean hasInvalidQuotes,
+        boolean isWholeFile) {
     private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[\t;,|\"]");
     private static final int SAMPLE_BYTES = 256 << 10;
@@ -91,6 +98,15 @@ record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQ
                 .toList();
     }
 
+    /** Returns whether the separators of record {@code index} can be the punctuation of a title, unlike those of the next record. */
+    boolean resemblesSentence(int index) {
+        return separator == ' ' || (spacedRecords.get(index) && !spacedRecords.get(index + 1));
+    }
+
+    boolean isComment(int index) {
+        return CsvRecords.isComment(records.get(index), separator);
+    }
+
     /** Returns the names in a header without rows, whose separator no number reveals. */
     List<String> splitAtAllSeparators() {
         return records.stream()
@@ -147,22 +163,26 @@ record CsvSample(char separator, List<List<String>> records, boolean hasInvalidQ
     private static CsvSample parseSample(byte[] prefix, int scale, char separator, ReadOptions options)
             throws IOException {
         List<List<String>> sample = new ArrayList<>();
+        BitSet spacedRecords = new BitSet();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
             for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
                 if (sample.size() == scale * SAMPLE_RECORD_COUNT) {
-                    return new CsvSample(separator, sample, /* hasInvalidQuotes= */ false, /* isWholeFile= */ false);
+                    return new CsvSample(
+                            separator, sample, spacedRecords, /* hasInvalidQuotes= */ false, /* isWholeFile= */ false);
                 }
+                spacedRecords.set(sample.size(), fields.stream().skip(1).anyMatch(field -> field.startsWith(" ")));
                 sample.add(fields.stream().map(CsvRecords::stripField).toList());
             }
         } catch (CsvParseException exception) {
             // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
-            return new CsvSample(separator, sample, /* hasInvalidQuotes= */ true, /* isWholeFile= */ false);
+            return new CsvSample(
+                    separator, sample, spacedRecords, /* hasInvalidQuotes= */ true, /* isWholeFile= */ false);
         }
         boolean isWholeFile = prefix.length < scale * SAMPLE_BYTES;
         if (!isWholeFile && !sample.isEmpty()) {
             // The prefix may end within this record.
             sample.removeLast();
         }
-        return new CsvSample(separator, sample, /* hasInvalidQuotes= */ false, isWholeFile);
+        return new CsvSample(separator, sample, spacedRecords, /* hasInvalidQuotes= */ false, isWholeFile);
     }
 }

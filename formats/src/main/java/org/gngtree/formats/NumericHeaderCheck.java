@@ -19,29 +19,45 @@ final class NumericHeaderCheck {
 
     private NumericHeaderCheck() {}
 
+    /** Checks a file in which no header was found or requested. */
     static void checkFirstRow(String location, List<List<String>> rows, int[] vectorIndexes)
             throws InvalidVectorFileException {
-        int[] indexes = Arrays.stream(vectorIndexes).sorted().toArray();
-        if (indexes.length < MIN_COLUMN_COUNT
-                || rows.size() < MIN_ROW_COUNT
-                || rows.size() * indexes.length < MIN_VALUE_COUNT
-                || rows.stream().anyMatch(fields -> fields.size() <= indexes[indexes.length - 1])
-                || !isStrictlySorted(Arrays.stream(indexes)
-                        .mapToDouble(index -> parseNumber(rows.getFirst().get(index)))
-                        .toArray())) {
-            return;
-        }
-        List<List<String>> columns = Arrays.stream(indexes)
-                .mapToObj(
-                        index -> rows.stream().map(fields -> fields.get(index)).toList())
-                .toList();
-        if (columns.stream().allMatch(NumericHeaderCheck::startsWithOnlyInteger)
-                || columns.stream().allMatch(NumericHeaderCheck::startsWithOutlier)) {
+        if (vectorIndexes.length >= MIN_COLUMN_COUNT
+                && rows.size() >= MIN_ROW_COUNT
+                && rows.size() * vectorIndexes.length >= MIN_VALUE_COUNT
+                && startsWithHeader(rows, vectorIndexes)) {
             throw new InvalidVectorFileException(
                     location,
                     0,
                     "is sorted and unlike the other rows, so it can be a header or a vector; pass --header=true or --header=false");
         }
+    }
+
+    /** Checks a file that is said to have a header, and whose line of text can also be a title. */
+    static void checkRowBelowTitle(String location, List<List<String>> rows, int[] vectorIndexes)
+            throws InvalidVectorFileException {
+        if (vectorIndexes.length > 1 && rows.size() > 2 && startsWithHeader(rows, vectorIndexes)) {
+            throw new InvalidVectorFileException(
+                    location,
+                    0,
+                    "is sorted and unlike the other rows, so either it or the text above it can be the header; remove the title, or omit --header if the text is the header");
+        }
+    }
+
+    private static boolean startsWithHeader(List<List<String>> rows, int[] vectorIndexes) {
+        int[] indexes = Arrays.stream(vectorIndexes).sorted().toArray();
+        if (rows.stream().anyMatch(fields -> fields.size() <= indexes[indexes.length - 1])
+                || !isStrictlySorted(Arrays.stream(indexes)
+                        .mapToDouble(index -> parseNumber(rows.getFirst().get(index)))
+                        .toArray())) {
+            return false;
+        }
+        List<List<String>> columns = Arrays.stream(indexes)
+                .mapToObj(
+                        index -> rows.stream().map(fields -> fields.get(index)).toList())
+                .toList();
+        return columns.stream().allMatch(NumericHeaderCheck::startsWithOnlyInteger)
+                || columns.stream().allMatch(NumericHeaderCheck::startsWithOutlier);
     }
 
     private static boolean isStrictlySorted(double[] values) {

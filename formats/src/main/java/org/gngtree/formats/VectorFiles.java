@@ -5,11 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.storage.InputFile;
@@ -145,24 +145,24 @@ public final class VectorFiles implements RowSource {
     }
 
     /** A single line of text is a header only if it names the columns of another file. Otherwise it is an unreadable row. */
-    private static List<VectorFile> omitEmptyFiles(List<VectorFile> files, ReadOptions options)
-            throws InvalidVectorFileException {
+    private static List<VectorFile> omitEmptyFiles(
+            List<VectorFile> files, ReadOptions options, List<InputFile> otherInputs) throws IOException {
         List<VectorFile> filesWithRows =
                 files.stream().filter(file -> file.rowCount() > 0).toList();
-        List<List<String>> knownNames = Stream.concat(
-                        Stream.of(options.columnOrder(), options.listNamedColumns()),
-                        filesWithRows.stream().map(VectorFile::columnNames))
-                .filter(names -> !names.isEmpty())
-                .distinct()
-                .toList();
+        Set<List<String>> knownNames = new HashSet<>(List.of(options.columnOrder(), options.listNamedColumns()));
+        filesWithRows.forEach(file -> knownNames.add(file.columnNames()));
+        Iterator<InputFile> unreadInputs = otherInputs.iterator();
         for (VectorFile file : files) {
-            String location = file.input().getLocation();
-            if (file.dimension() == 0
-                    && !file.columnNames().isEmpty()
-                    && knownNames.stream().noneMatch(Set.copyOf(file.columnNames())::containsAll)) {
-                throw new InvalidVectorFileException(
-                        location,
-                        "has no rows: its only line holds no number and is not the header of the other files");
+            Set<String> header = Set.copyOf(file.columnNames());
+            while (file.dimension() == 0
+                    && !header.isEmpty()
+                    && knownNames.stream().noneMatch(names -> !names.isEmpty() && header.containsAll(names))) {
+                if (!unreadInputs.hasNext()) {
+                    throw new InvalidVectorFileException(
+                            file.input().getLocation(),
+                            "has no rows: its only line holds no number and is not the header of the other files");
+                }
+                knownNames.add(readColumnNames(unreadInputs.next(), options));
             }
         }
         return filesWithRows.isEmpty()
@@ -170,11 +170,26 @@ public final class VectorFiles implements RowSource {
                 : filesWithRows;
     }
 
+    /** Returns no names for a file that needs other options, such as one that was removed from the dataset. */
+    private static List<String> readColumnNames(InputFile input, ReadOptions options) throws IOException {
+        try (RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options)) {
+            return reader.getColumnNames();
+        } catch (InvalidVectorFileException _) {
+            return List.of();
+        }
+    }
+
     /**
      * Inspects several files at a time, and omits the files without rows, which Spark often writes. If no file has rows,
      * returns the empty arrays, which still have a dimension.
      */
     public static List<VectorFile> inspectFiles(List<InputFile> inputs, ReadOptions options) throws IOException {
+        return inspectFiles(inputs, options, List.of());
+    }
+
+    /** Also omits a file that has only the header of one of {@code otherInputs}. */
+    public static List<VectorFile> inspectFiles(
+            List<InputFile> inputs, ReadOptions options, List<InputFile> otherInputs) throws IOException {
         try {
             List<VectorFile> files = inputs.stream()
                     .gather(Gatherers.<InputFile, VectorFile>mapConcurrent(MAX_INSPECTION_THREAD_COUNT, input -> {
@@ -185,7 +200,7 @@ public final class VectorFiles implements RowSource {
                         }
                     }))
                     .toList();
-            return omitEmptyFiles(files, options);
+            return omitEmptyFiles(files, options, otherInputs);
         } catch (UncheckedIOException exception) {
             throw Objects.requireNonNull(exception.getCause());
         }

@@ -64,6 +64,13 @@ class TextRowsTest {
                 Arguments.of("x y key\n0.5 1.5 7\n 2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x y key\n0.5 1.5 7\n2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x y key\n0.5 1.5 a\n2.5  8\n", "key", "row 1 (line 3) has 2 fields"),
+                Arguments.of("x,y,key\n0.5,1.5,7\n2.5,8\n", "key", "row 1 (line 3) has 2 fields"),
+                // A first column whose values start below the sample
+                Arguments.of(
+                        ",0.5,1.5\n".repeat(150) + "2.5,0.5,1.5\n", null, "row 150 (line 151) has '2.5' in column 1"),
+                Arguments.of("a b|-1855,436\n", "1", "two separators"),
+                // Two lines that can be the header
+                Arguments.of("width,height\nBreite,Hoehe\n1.5,2\n", null, "--vector-column"),
                 // Truncation
                 Arguments.of(FIXED_ROWS + "0.125,0.3", null, "row 30 appears to be truncated"),
                 Arguments.of(joinRows(row -> "0.5,1.5,a") + "0.5,1", "3", "row 30 appears to be truncated"),
@@ -95,6 +102,8 @@ class TextRowsTest {
                 Arguments.of("sample 1,1.5,2\nsample 2,3,4\n", "1"),
                 Arguments.of("name,x,y\ndose 0.5,1.5,2\ndose 1.5,3,4\n", "name"),
                 Arguments.of("x y key\n1.5 2 7\n3 4 \n", "key"),
+                Arguments.of("x,y,note\n1.5,2,a\n3,4\n", "note"),
+                Arguments.of("name,x,y\n# 3,1.5,2\n17,3,4\n", "name"),
                 Arguments.of("x y note\n1.5 2 a\n3 4\n", "note"),
                 Arguments.of("  x  y key\n1.5  2   7\n  3  4   8\n", "key"),
                 Arguments.of("# note\n".repeat(150) + "x,y\n1.5,2\n3,4\n", null));
@@ -104,6 +113,47 @@ class TextRowsTest {
     @MethodSource("listOrdinaryFiles")
     void readsOrdinaryText(String text, String labelColumn) throws IOException {
         assertThat(readValues(text, labelColumn)).containsExactly(1.5f, 2, 3, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "x,y\nmm,mm\n",
+                "x,y\nmm,kg\n",
+                "x,y\n[length],[mass]\n",
+                "x,y\nmm,\n",
+                "x,y\n# exported by the lab\n",
+                "x,y\n# exported, checked\n",
+                "# x,y\n# all in mm\n",
+                "Spectra, raw\nx,y\nm/s,%\n",
+                "size,size\nx,y\n"
+            })
+    void findsTheHeaderAmongTitlesUnitsAndComments(String preamble) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), preamble + "1.5,2\n3,4\n");
+
+        for (Boolean hasHeader : new Boolean[] {null, true}) {
+            VectorFiles rows = SampleRows.openFile(file, selectHeader(hasHeader));
+
+            assertThat(rows.getColumnNames()).containsExactly("x", "y");
+            assertThat(SampleRows.readValues(rows)).containsExactly(1.5f, 2, 3, 4);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"y,x\nBreite,Hoehe\n2,1.5\n", "# y x\n# checked twice\n2 1.5\n"})
+    void namesOfTheDatasetIdentifyTheHeader(String text) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), text);
+
+        assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT.withColumnOrder(List.of("x", "y"))))
+                .containsExactly(1.5f, 2);
+    }
+
+    @Test
+    void refusesTitleThatCanBeTheHeaderInsteadOfNumbers() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "Spectra, raw\n400,500\n1.5,2.5\n3.5,4.5\n");
+
+        assertThatThrownBy(() -> SampleRows.readValues(file, selectHeader(true)))
+                .hasMessageContaining("remove the title");
     }
 
     @ParameterizedTest
@@ -174,6 +224,10 @@ class TextRowsTest {
     private float[] readValues(String text, String labelColumn) throws IOException {
         return SampleRows.readValues(
                 Files.writeString(directory.resolve("a.csv"), text), SampleRows.selectLabels(labelColumn));
+    }
+
+    private static ReadOptions selectHeader(Boolean hasHeader) {
+        return new ReadOptions(List.of(), List.of(), null, hasHeader, null);
     }
 
     private static String joinRows(IntFunction<String> formatRow) {

@@ -1,6 +1,7 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,19 +83,27 @@ public final class FileImport {
         List<FileIdentity> identities = listIdentities(existing);
         FileSelection selection = new FileSelection(settings.dataset(), inputs, options, fingerprints, identities);
         checkFileCount(selection.getNewFiles().size());
+        ChangedFileCheck changeCheck =
+                new ChangedFileCheck(settings.dataset(), identities, fingerprints, selection::hasContents);
+        for (InputFile input : inputs) {
+            changeCheck.checkPath(input);
+        }
         Result result;
         if (selection.getNewFiles().isEmpty() && existing.isPresent()) {
             result = new Result(existing.get(), null);
         } else {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
-            checkNewFiles(files.getFiles(), new ChangedFileCheck(settings.dataset(), identities, fingerprints));
+            checkNewFiles(files.getFiles(), changeCheck, existing.isPresent());
             result = appendFiles(files, fingerprints);
         }
         selection.getMessages().forEach(console::printMessage);
         return result;
     }
 
-    private static void checkNewFiles(List<VectorFile> files, ChangedFileCheck changeCheck) throws IOException {
+    private void checkNewFiles(List<VectorFile> files, ChangedFileCheck changeCheck, boolean hasDataset)
+            throws IOException {
+        StoredRowCheck storedRowCheck = new StoredRowCheck(
+                client, settings.dataset(), hasDataset ? client.listFiles(settings.dataset()) : List.of());
         PartialCopyCheck copyCheck = new PartialCopyCheck();
         for (VectorFile file : files) {
             changeCheck.checkIdentity(file);
@@ -103,6 +112,7 @@ public final class FileImport {
                 firstRows = RowRange.readRows(cursor, 0, changeCheck.countComparedRows(file), file.dimension());
             }
             changeCheck.checkFirstRows(file, firstRows);
+            storedRowCheck.checkFile(file, Arrays.copyOf(firstRows.values(), file.dimension()));
             copyCheck.addFile(file, firstRows);
         }
         copyCheck.checkFiles();
@@ -152,20 +162,22 @@ public final class FileImport {
         }
     }
 
-    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
-        List<InputFile> inputs =
-                files.getFiles().stream().map(VectorFile::input).toList();
+    private static Map<String, String> nameFingerprints(
+            VectorFiles files, FileFingerprints fileFingerprints, Function<InputFile, String> getLocation) {
         Map<String, String> fingerprints = new LinkedHashMap<>();
-        for (InputFile input : inputs) {
-            // A link may have another target by the time that a later version of the file is compared with this name.
-            String location = FileNames.resolveLinks(input.getAbsoluteLocation());
+        for (VectorFile file : files.getFiles()) {
+            String location = getLocation.apply(file.input());
             String name = location;
             for (int copyNumber = 2; fingerprints.containsKey(name); copyNumber++) {
                 name = location + " (" + copyNumber + ")";
             }
-            fingerprints.put(name, fileFingerprints.getFingerprint(input));
+            fingerprints.put(name, fileFingerprints.getFingerprint(file.input()));
         }
-        ImportRequest request = new ImportRequest(
+        return fingerprints;
+    }
+
+    private ImportRequest createRequest(VectorFiles files, Map<String, String> fingerprints) {
+        return new ImportRequest(
                         files.getDimension(),
                         files.getRowCount(),
                         settings.readOptions().labelColumn() != null,
@@ -174,7 +186,15 @@ public final class FileImport {
                 .withSchema(
                         files.getColumnNames(),
                         Boolean.TRUE.equals(settings.readOptions().normalizes()));
-        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request));
+    }
+
+    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
+        // A link may have another target later or on another machine, so the dataset records targets and the key has
+        // none.
+        Map<String, String> fingerprints = nameFingerprints(files, fileFingerprints, InputFile::getRealLocation);
+        ImportRequest request = createRequest(files, fingerprints);
+        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(
+                createRequest(files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation))));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
             String key = keyPrefix + "-" + attempt;
@@ -188,16 +208,19 @@ public final class FileImport {
             if (session.unacknowledged()) {
                 Optional<DatasetStatus> existing = findDataset();
                 KnownFiles knownFiles = new KnownFiles(listIdentities(existing), fileFingerprints);
-                if (inputs.stream()
-                        .allMatch(input -> knownFiles
-                                .findByFingerprint(input)
-                                .filter(file -> !file.removed())
-                                .isPresent())) {
+                List<FileIdentity> identities = files.getFiles().stream()
+                        .flatMap(file -> knownFiles.findByFingerprint(file.input()).stream())
+                        .toList();
+                long removedCount =
+                        identities.stream().filter(FileIdentity::removed).count();
+                if (identities.size() == files.getFiles().size() && removedCount < identities.size()) {
                     console.printMessage("an interrupted command has already committed these files as import "
-                            + session.id() + "; nothing was appended");
+                            + session.id() + "; nothing was appended"
+                            + (removedCount == 0 ? "" : ". Since then, " + removedCount + " of them were removed"));
                     return new Result(existing.orElseThrow(), session.id());
                 }
-                // Its files were removed since. Left unacknowledged, it would later match the files appended now.
+                // All its files were removed since, or the dataset was deleted. Left unacknowledged, it would later
+                // match the files appended now.
                 client.acknowledgeImport(session.id());
             }
         }

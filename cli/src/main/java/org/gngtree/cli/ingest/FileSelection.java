@@ -2,6 +2,7 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +13,16 @@ import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
+import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.storage.InputFile;
 
 /** The files that {@code --skip-imported} lets through, and the messages about the others. */
 final class FileSelection {
     private final List<VectorFile> newFiles = new ArrayList<>();
     private final List<String> messages = new ArrayList<>();
+    private final List<InputFile> knownInputs = new ArrayList<>();
+    private final Set<String> matchedFingerprints = new HashSet<>();
+    private final Set<List<FileIdentity.ChunkChecksums>> matchedChunks = new HashSet<>();
     private final String dataset;
     private int presentCount;
 
@@ -37,12 +42,14 @@ final class FileSelection {
                 recordSkip(input, known.get());
                 continue;
             }
-            InputFile original = unmatchedInputs.putIfAbsent(fingerprints.getFingerprint(input), input);
+            InputFile original = unmatchedInputs.putIfAbsent(
+                    fingerprints.getFingerprint(input) + VectorFormat.findFormat(input.getLocation()), input);
             if (original != null) {
                 messages.add("skipped " + input.getLocation() + ", which is a copy of " + original.getLocation());
             }
         }
-        for (VectorFile file : VectorFiles.inspectFiles(List.copyOf(unmatchedInputs.values()), options)) {
+        for (VectorFile file :
+                VectorFiles.inspectFiles(List.copyOf(unmatchedInputs.values()), options, List.copyOf(knownInputs))) {
             if (file.rowCount() > 0) {
                 knownFiles
                         .findByRows(file)
@@ -65,7 +72,16 @@ final class FileSelection {
         return messages;
     }
 
+    /** Returns whether a file of the command, under any name, has the contents of {@code known}. */
+    boolean hasContents(FileIdentity known) {
+        return matchedFingerprints.contains(known.fingerprint())
+                || (!known.chunks().isEmpty() && matchedChunks.contains(known.chunks()));
+    }
+
     private void recordSkip(InputFile input, FileIdentity known) {
+        knownInputs.add(input);
+        Optional.ofNullable(known.fingerprint()).ifPresent(matchedFingerprints::add);
+        matchedChunks.add(known.chunks());
         if (known.removed()) {
             messages.add(
                     "skipped %s, which was removed from dataset %s as file %d; to restore it, import it without --skip-imported"
@@ -81,8 +97,8 @@ final class FileSelection {
                 .map(FileIdentity::name)
                 .collect(Collectors.toSet());
         for (VectorFile file : newFiles) {
-            String location = file.input().getAbsoluteLocation();
-            if (removedNames.contains(location) || removedNames.contains(FileNames.resolveLinks(location))) {
+            if (removedNames.contains(file.input().getAbsoluteLocation())
+                    || removedNames.contains(file.input().getRealLocation())) {
                 messages.add(file.input().getLocation()
                         + " was modified since its removal; the dataset now holds its new contents");
             }

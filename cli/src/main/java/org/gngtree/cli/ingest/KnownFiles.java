@@ -14,12 +14,13 @@ import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.LabelChecksum;
 import org.gngtree.core.shard.RowChecksum;
 import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.storage.InputFile;
 
 /** Recognizes the files that a dataset holds or has removed. See journal/file-identity.md. */
 final class KnownFiles {
     private final FileFingerprints fingerprints;
-    private final Map<String, FileIdentity> presentByFingerprint = new HashMap<>();
+    private final Map<String, List<FileIdentity>> presentByFingerprint = new HashMap<>();
     private final Map<String, FileIdentity> removedByContent = new HashMap<>();
     private final Map<Long, List<FileIdentity>> filesByRowCount;
 
@@ -30,7 +31,9 @@ final class KnownFiles {
             if (fingerprint != null && file.removed()) {
                 removedByContent.put(FileFingerprints.getContentPrefix(fingerprint), file);
             } else if (fingerprint != null) {
-                presentByFingerprint.put(fingerprint, file);
+                presentByFingerprint
+                        .computeIfAbsent(fingerprint, _ -> new ArrayList<>())
+                        .add(file);
             }
         }
         filesByRowCount = files.stream()
@@ -40,23 +43,39 @@ final class KnownFiles {
                         .sum()));
     }
 
-    /** Returns a present file with the same bytes and read options, or else a removed one with the same bytes. */
+    /** Returns a present file with the same bytes, format and read options, or else a removed one with the same bytes. */
     Optional<FileIdentity> findByFingerprint(InputFile input) {
-        return Optional.ofNullable(presentByFingerprint.get(fingerprints.getFingerprint(input)))
+        return presentByFingerprint.getOrDefault(fingerprints.getFingerprint(input), List.of()).stream()
+                // The same bytes are other rows in .u8bin and .i8bin. The target of a link may have no extension.
+                .filter(file -> VectorFormat.findFormat(file.name()).isEmpty()
+                        || VectorFormat.findFormat(file.name()).equals(VectorFormat.findFormat(input.getLocation())))
+                .findFirst()
                 .or(() -> Optional.ofNullable(removedByContent.get(fingerprints.getContentPrefix(input))));
     }
 
-    /** Returns a file with the same rows, whatever its bytes. Labels are compared if both files have them. */
+    /** Returns a file with the same rows, whatever its bytes. A present one must also have the labels of {@code file}, if any. */
     Optional<FileIdentity> findByRows(VectorFile file) throws IOException {
-        List<FileIdentity> candidates = filesByRowCount.getOrDefault(file.rowCount(), List.of());
+        List<FileIdentity> candidates = filesByRowCount.getOrDefault(file.rowCount(), List.of()).stream()
+                .filter(known -> known.removed()
+                        || file.options().labelColumn() == null
+                        || known.chunks().getFirst().labelChecksum() != null)
+                .toList();
         Optional<FileIdentity> match = compareRows(file, candidates);
-        if (match.isPresent()
-                || candidates.isEmpty()
-                || file.options().columnOrder().isEmpty()) {
+        if (match.isPresent() || file.options().columnOrder().isEmpty()) {
             return match;
         }
-        // A file that was imported before the dataset had column names is stored in its own column order.
-        return compareRows(VectorFile.inspectFile(file.input(), file.options().withColumnOrder(List.of())), candidates);
+        // Release 0.1.0 and the clients store a file in its own column order, and give it no content fingerprint.
+        return compareRows(
+                new VectorFile(
+                        file.input(),
+                        file.options().withColumnOrder(List.of()),
+                        file.dimension(),
+                        file.rowCount(),
+                        List.of()),
+                candidates.stream()
+                        .filter(known -> !String.valueOf(known.fingerprint())
+                                .startsWith(FileIdentity.CONTENT_FINGERPRINT_PREFIX))
+                        .toList());
     }
 
     /** Reads {@code file} once for each way in which the {@code candidates} are cut into chunks. */

@@ -71,7 +71,10 @@ public final class ImportService {
                         request.dimension(),
                         request.expectedRowCount(),
                         Boolean.TRUE.equals(request.labelled()),
-                        command.files().fingerprints(),
+                        // The names depend on the targets of symbolic links, which a repetition may see differently.
+                        command.files().fingerprints().values().stream()
+                                .sorted()
+                                .toList(),
                         command.files().allowsDuplicates(),
                         schema.columnNames(),
                         schema.normalized(),
@@ -82,6 +85,13 @@ public final class ImportService {
             throw new ApiException(
                     ErrorCode.CONFLICT,
                     "the idempotency key was already used with other values of column_names or normalized");
+        }
+        if (opened.state() == Import.State.OPEN
+                && !opened.files().fingerprints().equals(command.files().fingerprints())) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "the idempotency key was already used with other file names in fingerprints, as after a symbolic link has"
+                            + " changed; run 'gngtree import abort " + opened.id() + "' to start over");
         }
         return new ImportSession(
                 opened.id(),

@@ -27,7 +27,7 @@ public final class LocalFile implements InputFile {
     }
 
     /** Unlike {@link Path#normalize}, takes {@code link/..} for the parent of the link's target, as the system does. */
-    private static Path normalizePath(Path absolutePath) throws IOException {
+    public static Path normalizePath(Path absolutePath) throws IOException {
         Path result = absolutePath.getRoot();
         for (Path name : absolutePath) {
             boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(result);

@@ -1,0 +1,139 @@
+package org.gngtree.formats;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
+final class CsvHeader {
+    /** Text in brackets or with the sign of a unit, a metric or other common unit, or the name of a type. */
+    private static final Pattern UNIT = Pattern.compile(
+            "[(\\[].*[)\\]]|.*[/%^\u00b0\u00b2\u00b3\u00b5\u03bc].*"
+                    + "|[GMkhdcmunp]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
+                    + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?|(float|double|int|string|real)\\d*)");
+
+    private CsvHeader() {}
+
+    /** Returns the index of the header, or -1. Only comments and records without any value are ever skipped as titles. */
+    static int findHeader(String location, CsvSample csvSample, ReadOptions options) throws InvalidVectorFileException {
+        List<List<String>> sample = csvSample.records();
+        int valuesIndex = csvSample.findFirstValues();
+        if (Boolean.FALSE.equals(options.hasHeader()) || valuesIndex == sample.size()) {
+            return -1;
+        }
+        List<String> values = sample.get(valuesIndex);
+        List<String> textNames = options.listNamedColumns().stream()
+                .filter(name -> !DecimalNumbers.isNumber(name))
+                .toList();
+        for (int index = valuesIndex - 1; index >= 0 && !textNames.isEmpty(); index--) {
+            List<String> candidate = csvSample.getNames(index);
+            // A row of units can lie between the header and the values.
+            if (candidate.size() >= values.size()
+                    && textNames.stream().allMatch(name -> ColumnSelection.indexOfName(candidate, name) >= 0)) {
+                return index;
+            }
+        }
+        List<Integer> candidates = IntStream.range(0, valuesIndex)
+                .filter(index -> index == valuesIndex - 1
+                        ? isHeader(csvSample, index, values.size(), options)
+                        : isDistantHeader(csvSample, index, values.size(), options))
+                .boxed()
+                .toList();
+        if (!candidates.isEmpty()) {
+            return selectHeader(location, csvSample, candidates, values.size(), options);
+        }
+        boolean hasNames = textNames.stream().anyMatch(name -> ColumnSelection.indexOfName(values, name) >= 0);
+        boolean isNumbered = isColumnNumbering(values);
+        if (Boolean.TRUE.equals(options.hasHeader())
+                || hasNames
+                || (isNumbered && values.getFirst().isEmpty())) {
+            return valuesIndex;
+        }
+        if (isNumbered) {
+            throw new InvalidVectorFileException(
+                    location,
+                    0,
+                    "counts 0, 1, ..., so it can be a header or a vector; pass --header=true or --header=false");
+        }
+        return -1;
+    }
+
+    /** Only the header's names keep the axes of later files in order, so units or a title must not replace it. */
+    private static int selectHeader(
+            String location, CsvSample sample, List<Integer> candidates, int columnCount, ReadOptions options)
+            throws InvalidVectorFileException {
+        List<Integer> complete =
+                preferMatches(candidates, index -> sample.getNames(index).size() == columnCount);
+        List<Integer> remaining = preferMatches(complete, index -> hasDistinctNames(sample.getNames(index)));
+        remaining = preferMatches(
+                remaining,
+                index -> sample.getNames(index).stream()
+                        .anyMatch(name ->
+                                !name.isEmpty() && ColumnSelection.indexOfName(options.columnOrder(), name) >= 0));
+        remaining = preferMatches(
+                remaining, index -> index == complete.getFirst() || !resemblesUnits(sample.getNames(index)));
+        remaining = preferMatches(remaining, index -> !sample.isComment(index));
+        remaining = preferMatches(remaining, index -> !sample.resemblesSentence(index));
+        // Spaces and comments hold free text, which usually precedes the header.
+        if (remaining.size() > 1 && sample.separator() != ' ' && !sample.isComment(remaining.getFirst())) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "has two lines that can be its header, which start with "
+                            + DecimalNumbers.quoteText(
+                                    ColumnSelection.formatNames(sample.getNames(remaining.getFirst())))
+                            + " and "
+                            + DecimalNumbers.quoteText(
+                                    ColumnSelection.formatNames(sample.getNames(remaining.getLast())))
+                            + "; list the coordinates with --vector-column, or remove one line");
+        }
+        return remaining.getLast();
+    }
+
+    /** Returns the {@code indexes} that satisfy {@code condition} or, if there is none, all of them. */
+    private static List<Integer> preferMatches(List<Integer> indexes, IntPredicate condition) {
+        List<Integer> matches = indexes.stream().filter(condition::test).toList();
+        return matches.isEmpty() ? indexes : matches;
+    }
+
+    /** Leading columns without a name are a row index or a margin. */
+    private static boolean hasDistinctNames(List<String> names) {
+        List<String> namedColumns = names.stream().dropWhile(String::isEmpty).toList();
+        return Set.copyOf(namedColumns).size() == namedColumns.size()
+                && namedColumns.stream().noneMatch(DecimalNumbers::isPlaceholder);
+    }
+
+    private static boolean resemblesUnits(List<String> names) {
+        return 2 * names.stream().filter(UNIT.asMatchPredicate()).count() >= names.size();
+    }
+
+    /** A line that others separate from the rows must name exactly their columns. */
+    private static boolean isDistantHeader(CsvSample sample, int index, int columnCount, ReadOptions options) {
+        List<String> names = sample.getNames(index);
+        return names.size() == columnCount
+                && isHeader(sample, index, columnCount, options)
+                && (Boolean.TRUE.equals(options.hasHeader())
+                        || options.listNamedColumns().stream()
+                                .allMatch(name -> ColumnSelection.indexOfName(names, name) >= 0));
+    }
+
+    /** A comment is free text unless it has one name per column and no number. */
+    private static boolean isHeader(CsvSample sample, int index, int columnCount, ReadOptions options) {
+        List<String> names = sample.getNames(index);
+        if (sample.isComment(index)) {
+            return names.size() == columnCount
+                    && (Boolean.TRUE.equals(options.hasHeader())
+                            || names.stream().noneMatch(DecimalNumbers::isNumber));
+        }
+        return names.size() >= columnCount || (names.size() > 1 && names.size() == columnCount - 1);
+    }
+
+    /** Recognizes the default column names of pandas. */
+    private static boolean isColumnNumbering(List<String> fields) {
+        List<String> numbers = fields.stream().filter(DecimalNumbers::isNumber).toList();
+        return numbers.size() > 1
+                && IntStream.range(0, numbers.size())
+                        .allMatch(index -> numbers.get(index).equals(String.valueOf(index)));
+    }
+}

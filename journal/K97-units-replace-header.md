@@ -1,0 +1,19 @@
+# K97: units or a comment replaced the column names
+
+**Found by** an independent model tester (clients).
+
+**Symptom.** Below `height,width,depth`, the line `mm,mm,mm` became the header, and a comment left the file without one. The columns were then read by
+position, so axes were swapped in imports and in query files, with exit status 0.
+
+**Cause.** Unless an option named a column, only the line directly above the first numbers could be the header.
+
+**Fix.** `CsvHeader` considers every line above the rows that has one name per column. Among several it prefers, in this order: distinct names; a name of
+the dataset's axes; not units below another candidate; not a comment; not a sentence such as `Spectra, raw`. If two delimited lines remain, the file is refused
+until `--vector-column` names the columns. Comments and space-separated lines are usually titles, so the last of those wins.
+
+**Same kind.** A row of a headerless file is refused if it has a value in a leading column that was empty in the sample; that axis used to be lost.
+
+**Cost.** Files with two lines of names are refused. A dataset that has recorded units as its column names keeps them, and reads later files by position.
+In the first file of a dataset, a comment or space-separated line below the header that has one word per column, and no unit, still replaces the header.
+
+**Tests.** In `TextRowsTest`: `findsTheHeaderAmongTitlesUnitsAndComments`, `namesOfTheDatasetIdentifyTheHeader` and `refusesTextWithTheCause`.
