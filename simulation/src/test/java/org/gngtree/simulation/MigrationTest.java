@@ -186,6 +186,9 @@ class MigrationTest {
     @ValueSource(booleans = {false, true})
     void versionThatEndsUnconvertedLeavesNoFiles(boolean deletesDataset) {
         scripted.runUnchecked(() -> {
+            // Three holders stay down, and a restarted cluster takes writes only with half of its workers.
+            cluster.addWorker(cluster.getNode("worker-0").getDescriptor().zone());
+            scripted.convergence.awaitNodes();
             long buildId = buildVersion();
             buildVersion();
             stopAndDowngrade();
