@@ -11,7 +11,7 @@ The line `,`, which pandas writes for a row of NaN, was dropped at any position.
 
 | Line | Skipped only if |
 |---|---|
-| From the header to the first number | It has text in a column of the vector. `?`, `-`, `[]` and `[nan, nan]` are no text. Comments pass unless they have one field per column |
+| From the header to the first number | It has text in a column of the vector. `?`, `-`, `[]` and `[nan, nan]` are no text. Comments pass unless they have one field per column, and dashes with an empty label are units |
 | Above the first number, without a header | The same, or it has another field count than the rows |
 | One empty field per column | No row follows it, or the file is no data frame: it has a title, an empty row above its header or a margin. In a file with an unnamed index column, a row of nulls would have an index |
 | Empty | The file has several columns or no header. Polars and DuckDB write a null in the only column so |
@@ -23,6 +23,6 @@ Rows of nulls after the last row are still skipped: they change no id, and sprea
 evidence, because pandas writes both on request.
 
 **Cost.** A spreadsheet with an empty row between its rows, and no title or margin, is refused until that line is deleted or emptied. So is a padded title
-above labelled rows without a header. An empty line in a headerless file of one column remains a blank row, although Polars writes a null so.
+above labelled rows without a header, and the units `-,-` in a file without labels. An empty line in a headerless file of one column remains a blank row, although Polars writes a null so.
 
 **Tests.** `TextRowsTest.refusesTextWithTheCause` and `readsOrdinaryText`.

@@ -9,7 +9,7 @@ position, so axes were swapped in imports and in query files, with exit status 0
 
 **Fix.** `CsvHeader` considers every line above the rows that has one name per column. Among several it prefers, in this order: distinct names; a name of
 the dataset's axes; not units below another candidate; not a comment; not a sentence such as `Spectra, raw`. If two delimited lines remain, the file is refused
-until `--vector-column` names the columns. Comments and space-separated lines are usually titles, so the last of those wins.
+until `--vector-column` names the columns. Comments, space-separated lines and those of a single column are usually titles, so the last of those wins.
 
 **Same kind.** A row of a headerless file is refused if it has a value in a leading column that was empty in the sample; that axis used to be lost.
 

@@ -76,8 +76,11 @@ final class CsvHeader {
                 remaining, index -> index == complete.getFirst() || !resemblesUnits(sample.getNames(index)));
         remaining = preferMatches(remaining, index -> !sample.isComment(index));
         remaining = preferMatches(remaining, index -> !sample.resemblesSentence(index));
-        // Spaces and comments hold free text, which usually precedes the header.
-        if (remaining.size() > 1 && sample.separator() != ' ' && !sample.isComment(remaining.getFirst())) {
+        // Spaces, comments and single columns hold free text, which usually precedes the header.
+        if (remaining.size() > 1
+                && columnCount > 1
+                && sample.separator() != ' '
+                && !sample.isComment(remaining.getFirst())) {
             throw new InvalidVectorFileException(
                     location,
                     "has two lines that can be its header, which start with "
@@ -130,7 +133,7 @@ final class CsvHeader {
     }
 
     /** Recognizes the default column names of pandas. */
-    private static boolean isColumnNumbering(List<String> fields) {
+    static boolean isColumnNumbering(List<String> fields) {
         List<String> numbers = fields.stream().filter(DecimalNumbers::isNumber).toList();
         return numbers.size() > 1
                 && IntStream.range(0, numbers.size())

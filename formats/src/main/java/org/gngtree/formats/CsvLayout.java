@@ -89,12 +89,17 @@ record CsvLayout(
         List<List<String>> rows = sample.subList(dataIndex, sample.size()).stream()
                 .filter(fields -> !CsvRecords.isComment(fields, separator))
                 .toList();
-        SeparatorCheck.checkRows(
-                location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
+        // A writer that quotes text has shown where the fields end.
+        if (csvSample.quotedRecords().nextSetBit(dataIndex) < 0) {
+            SeparatorCheck.checkRows(
+                    location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
+        }
         if (headerIndex < 0 && options.hasHeader() == null) {
             NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
-        } else if (Boolean.TRUE.equals(options.hasHeader())
+        } else if ((Boolean.TRUE.equals(options.hasHeader()) || CsvHeader.isColumnNumbering(firstRow))
+                && headerIndex >= 0
                 && headerIndex < valuesIndex
+                && options.vectorColumns().isEmpty()
                 && csvSample.resemblesSentence(headerIndex)) {
             NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
         }

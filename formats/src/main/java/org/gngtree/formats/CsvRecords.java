@@ -27,7 +27,7 @@ final class CsvRecords implements Closeable {
     private final char separator;
     private final Map<Integer, Long> blankLinesByFieldCount = new HashMap<>();
     private List<String> writtenFields = List.of();
-    private boolean isLastFieldQuoted;
+    private long lastQuotedLine;
     private long lineNumber;
 
     CsvRecords(InputStream input, char separator, ReadOptions options) {
@@ -35,7 +35,7 @@ final class CsvRecords implements Closeable {
         FieldModifier quoteObserver = new FieldModifier() {
             @Override
             public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
-                isLastFieldQuoted = isQuoted;
+                lastQuotedLine = isQuoted ? startingLineNumber : lastQuotedLine;
                 return field;
             }
         };
@@ -97,7 +97,7 @@ final class CsvRecords implements Closeable {
                 return fields.subList(0, fieldCount);
             }
             blankLinesByFieldCount.putIfAbsent(
-                    writtenFields.size() > 1 || isLastFieldQuoted ? writtenFields.size() : 0, lineNumber);
+                    writtenFields.size() > 1 || hasQuotedField() ? writtenFields.size() : 0, lineNumber);
         }
         return List.of();
     }
@@ -113,6 +113,11 @@ final class CsvRecords implements Closeable {
      */
     Map<Integer, Long> getSkippedLines() {
         return blankLinesByFieldCount;
+    }
+
+    /** Returns whether the last record has a field in quotes. */
+    boolean hasQuotedField() {
+        return lastQuotedLine == lineNumber;
     }
 
     long getLineNumber() {

@@ -18,6 +18,7 @@ import org.gngtree.formats.storage.InputFile;
  * The first records of delimited text, with stripped fields.
  *
  * @param spacedRecords the indexes of the records in which a space follows a separator
+ * @param quotedRecords the indexes of the records with a field in quotes
  * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
  * @param isWholeFile whether the file has no further records
  */
@@ -25,6 +26,7 @@ record CsvSample(
         char separator,
         List<List<String>> records,
         BitSet spacedRecords,
+        BitSet quotedRecords,
         boolean hasInvalidQuotes,
         boolean isWholeFile) {
     private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
@@ -164,25 +166,38 @@ record CsvSample(
             throws IOException {
         List<List<String>> sample = new ArrayList<>();
         BitSet spacedRecords = new BitSet();
+        BitSet quotedRecords = new BitSet();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
             for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
                 if (sample.size() == scale * SAMPLE_RECORD_COUNT) {
                     return new CsvSample(
-                            separator, sample, spacedRecords, /* hasInvalidQuotes= */ false, /* isWholeFile= */ false);
+                            separator,
+                            sample,
+                            spacedRecords,
+                            quotedRecords,
+                            /* hasInvalidQuotes= */ false,
+                            /* isWholeFile= */ false);
                 }
                 spacedRecords.set(sample.size(), fields.stream().skip(1).anyMatch(field -> field.startsWith(" ")));
+                quotedRecords.set(sample.size(), records.hasQuotedField());
                 sample.add(fields.stream().map(CsvRecords::stripField).toList());
             }
         } catch (CsvParseException exception) {
             // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
             return new CsvSample(
-                    separator, sample, spacedRecords, /* hasInvalidQuotes= */ true, /* isWholeFile= */ false);
+                    separator,
+                    sample,
+                    spacedRecords,
+                    quotedRecords,
+                    /* hasInvalidQuotes= */ true,
+                    /* isWholeFile= */ false);
         }
         boolean isWholeFile = prefix.length < scale * SAMPLE_BYTES;
         if (!isWholeFile && !sample.isEmpty()) {
             // The prefix may end within this record.
             sample.removeLast();
         }
-        return new CsvSample(separator, sample, spacedRecords, /* hasInvalidQuotes= */ false, isWholeFile);
+        return new CsvSample(
+                separator, sample, spacedRecords, quotedRecords, /* hasInvalidQuotes= */ false, isWholeFile);
     }
 }

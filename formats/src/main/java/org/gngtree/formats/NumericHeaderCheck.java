@@ -33,14 +33,14 @@ final class NumericHeaderCheck {
         }
     }
 
-    /** Checks a file that is said to have a header, and whose line of text can also be a title. */
+    /** Checks a file whose header can also be a title, above the real one. */
     static void checkRowBelowTitle(String location, List<List<String>> rows, int[] vectorIndexes)
             throws InvalidVectorFileException {
         if (vectorIndexes.length > 1 && rows.size() > 2 && startsWithHeader(rows, vectorIndexes)) {
             throw new InvalidVectorFileException(
                     location,
                     0,
-                    "is sorted and unlike the other rows, so either it or the text above it can be the header; remove the title, or omit --header if the text is the header");
+                    "is sorted and unlike the other rows, so either it or the text above it can be the header; remove the title or, if the text is the header, name its columns with --vector-column");
         }
     }
 

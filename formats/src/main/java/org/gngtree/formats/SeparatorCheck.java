@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Refuses text that has one separator between the coordinates and another next to the label, which would make a
@@ -55,12 +56,15 @@ final class SeparatorCheck {
             return false;
         }
         int coordinateDigitCount = countFractionCharacters(coordinates);
-        int digitCount = countFractionCharacters(
-                parts.stream().map(part -> part.group("value")).toList());
+        List<String> values = parts.stream().map(part -> part.group("value")).toList();
+        int digitCount = countFractionCharacters(values);
         String innerSeparator = parts.getFirst().group("separator");
         if (innerSeparator.equals(",") && coordinates.stream().anyMatch(number -> number.contains(","))) {
             // The comma is the decimal mark of a number in the next column.
             return texts.stream().noneMatch(DecimalNumbers::isNumber);
+        }
+        if (!innerSeparator.equals("\t") && digitCount == 0 && isCounter(values)) {
+            return false;
         }
         if (innerSeparator.equals("\t") || (separator == ' ' && !innerSeparator.equals("|"))) {
             return true;
@@ -68,6 +72,14 @@ final class SeparatorCheck {
         return coordinateDigitCount == 0
                 ? !innerSeparator.equals(" ")
                 : digitCount > 0 && 2 * digitCount >= coordinateDigitCount;
+    }
+
+    private static boolean isCounter(List<String> values) {
+        double[] numbers = values.stream()
+                .mapToDouble(value -> DecimalNumbers.parseNumber(value, '.'))
+                .toArray();
+        return numbers.length > 2
+                && IntStream.range(1, numbers.length).allMatch(index -> numbers[index] > numbers[index - 1]);
     }
 
     private static int countFractionCharacters(List<String> numbers) {

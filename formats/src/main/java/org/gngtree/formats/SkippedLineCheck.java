@@ -34,13 +34,14 @@ final class SkippedLineCheck {
         boolean isComment = CsvRecords.startsWithCommentMark(fields);
         boolean canBeRow =
                 layout.hasHeader() ? recordIndex >= layout.headerIndex() && (hasAllFields || !isComment) : hasAllFields;
-        if (canBeRow && !hasVectorText(fields)) {
+        if (canBeRow && !hasVectorText(fields) && !isDimensionlessUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),
-                    "has no value in the columns of the vector; every value must be a finite number. If the line is a title, remove it");
+                    "has no value in the columns of the vector; every value must be a finite number. If the line holds a title or units, remove it");
         }
-        boolean isTitle = !isComment && recordIndex != layout.headerIndex() && fields.size() != columnCount;
+        boolean isTitle =
+                !isComment && recordIndex != layout.headerIndex() && (fields.size() != columnCount || columnCount == 1);
         if (isTitle || records.getSkippedLines().containsKey(columnCount)) {
             canHaveNullRows = false;
         }
@@ -61,6 +62,14 @@ final class SkippedLineCheck {
                     "has only empty fields, so it can be a row of missing values, which must be finite numbers, or an"
                             + " empty row of a spreadsheet. Fill in or delete such lines; later rows are numbered without the deleted ones");
         }
+    }
+
+    /** A writer that marks missing values with a dash would mark the missing label too. */
+    private boolean isDimensionlessUnits(List<String> fields) {
+        int labelIndex = layout.columns().labelIndex();
+        return labelIndex >= 0
+                && (labelIndex >= fields.size() || fields.get(labelIndex).isBlank())
+                && fields.stream().map(CsvRecords::stripField).allMatch(field -> field.isEmpty() || field.equals("-"));
     }
 
     private boolean hasVectorText(List<String> fields) {

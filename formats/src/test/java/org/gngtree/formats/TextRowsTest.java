@@ -37,6 +37,7 @@ class TextRowsTest {
                 // Rows without coordinates above the first complete one
                 Arguments.of("name,x,y\na,,\nb,1.5,2\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("name,x,y\na\nb,1.5,2\n", "name", "row 0 (line 2) has no value"),
+                Arguments.of("name,x,y\na,-,-\nb,1.5,2\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("name,x,y\n#a,,\nb,1.5,2\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("name,x,y\n,mm,mm\na,?,\\N\nb,1.5,2\n", "name", "row 0 (line 3) has no value"),
                 Arguments.of("name x y\na  \nb 1.5 2\n", "name", "row 0 (line 2) has no value"),
@@ -71,6 +72,7 @@ class TextRowsTest {
                 Arguments.of("a b|-1855,436\n", "1", "two separators"),
                 // Two lines that can be the header
                 Arguments.of("width,height\nBreite,Hoehe\n1.5,2\n", null, "--vector-column"),
+                Arguments.of("Weekly export\n0 1\n1.5 2.5\n3.5 4.5\n", null, "remove the title"),
                 // Truncation
                 Arguments.of(FIXED_ROWS + "0.125,0.3", null, "row 30 appears to be truncated"),
                 Arguments.of(joinRows(row -> "0.5,1.5,a") + "0.5,1", "3", "row 30 appears to be truncated"),
@@ -104,6 +106,11 @@ class TextRowsTest {
                 Arguments.of("x y key\n1.5 2 7\n3 4 \n", "key"),
                 Arguments.of("x,y,note\n1.5,2,a\n3,4\n", "note"),
                 Arguments.of("name,x,y\n# 3,1.5,2\n17,3,4\n", "name"),
+                Arguments.of("name,x,y\n,-,-\na,1.5,2\nb,3,4\n", "name"),
+                Arguments.of("\"sample 1\" 1.5 2\n\"sample 2\" 3 4\n", "1"),
+                Arguments.of("1.5,2,\"0.5 mg\"\n3,4,\"1.5 mg\"\n", "3"),
+                Arguments.of("a;1 1.5\na;2 2\na;3 3\na;4 4\n", "1"),
+                Arguments.of("Export\nx\n\n1.5\n2\n3\n4\n", null),
                 Arguments.of("x y note\n1.5 2 a\n3 4\n", "note"),
                 Arguments.of("  x  y key\n1.5  2   7\n  3  4   8\n", "key"),
                 Arguments.of("# note\n".repeat(150) + "x,y\n1.5,2\n3,4\n", null));
