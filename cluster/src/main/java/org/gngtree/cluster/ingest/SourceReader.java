@@ -16,6 +16,7 @@ import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.storage.AllowedSources;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.S3Access;
+import org.gngtree.formats.storage.SourceException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files that clients name, on threads that no other work shares, since a source may stall. */
@@ -44,7 +45,7 @@ final class SourceReader {
         try {
             return node.scheduler().runWork(Scheduler.WorkClass.SOURCE, read);
         } catch (UncheckedIOException error) {
-            throw translateFailure(Objects.requireNonNull(error.getCause()));
+            throw translateFailure(node.getName(), Objects.requireNonNull(error.getCause()));
         }
     }
 
@@ -60,8 +61,8 @@ final class SourceReader {
         return input;
     }
 
-    private ApiException translateFailure(IOException error) {
-        String reporter = node.getName() + ": ";
+    static ApiException translateFailure(String nodeName, IOException error) {
+        String reporter = nodeName + ": ";
         return switch (error) {
             case InvalidVectorFileException _ ->
                 new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()));
@@ -72,6 +73,10 @@ final class SourceReader {
                                 + Objects.requireNonNullElse(denial.getReason(), "is not readable"));
             case NoSuchFileException missing ->
                 new ApiException(ErrorCode.NOT_FOUND, reporter + missing.getFile() + " does not exist");
+            case SourceException.InvalidLocation _ ->
+                new ApiException(ErrorCode.INVALID_REQUEST, reporter + error.getMessage());
+            case SourceException.AccessDenied _ -> new ApiException(ErrorCode.FORBIDDEN, reporter + error.getMessage());
+            case SourceException.NotFound _ -> new ApiException(ErrorCode.NOT_FOUND, reporter + error.getMessage());
             default -> new ApiException(ErrorCode.UNAVAILABLE, reporter + error.getMessage());
         };
     }

@@ -2,6 +2,7 @@ package org.gngtree.formats.storage;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ public record AllowedSources(List<SharedDirectory> directories, List<String> s3E
             return InputLocations.createClient(location, s3Access).describeObject(location);
         }
         // The lexical check comes first, so that the reply does not reveal which other files exist.
-        Path path = Path.of(location).normalize();
+        Path path = parsePath(location);
         Optional<SharedDirectory> parent = directories.stream()
                 .filter(directory -> path.startsWith(directory.getRoot()))
                 .findFirst();
@@ -67,6 +68,14 @@ public record AllowedSources(List<SharedDirectory> directories, List<String> s3E
             }
         }
         throw createRefusal(location);
+    }
+
+    private static Path parsePath(String location) throws SourceException {
+        try {
+            return Path.of(location).normalize();
+        } catch (InvalidPathException exception) {
+            throw new SourceException.InvalidLocation("location is not a valid path: " + exception.getReason());
+        }
     }
 
     private static AccessDeniedException createRefusal(String location) {

@@ -23,13 +23,13 @@ import org.apache.commons.io.function.IOFunction;
 record ConfinedPath(Path realRoot, Path realPath) {
     BasicFileAttributes readAttributes() throws IOException {
         return applyToParent(parent -> parent.getFileAttributeView(
-                        realPath.getFileName(), BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+                        getLastName(), BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
                 .readAttributes());
     }
 
     byte[] readRange(long position, int byteCount) throws IOException {
-        try (SeekableByteChannel channel = applyToParent(parent -> parent.newByteChannel(
-                realPath.getFileName(), Set.of(StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)))) {
+        try (SeekableByteChannel channel = applyToParent(parent ->
+                parent.newByteChannel(getLastName(), Set.of(StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)))) {
             ByteBuffer range = ByteBuffer.allocate(byteCount);
             IOUtils.readFully(channel.position(position), range);
             return range.array();
@@ -38,6 +38,11 @@ record ConfinedPath(Path realRoot, Path realPath) {
 
     Path getRelativePath() {
         return realRoot.relativize(realPath);
+    }
+
+    /** The root has no parent that may be opened, so it is named relative to itself. */
+    private Path getLastName() {
+        return realPath.equals(realRoot) ? Path.of(".") : realPath.getFileName();
     }
 
     private <T> T applyToParent(IOFunction<SecureDirectoryStream<Path>, T> operation) throws IOException {

@@ -25,7 +25,7 @@ record LocalRevision(String attributes, String target) {
 
     static String formatAttributes(Path path, BasicFileAttributes attributes) throws IOException {
         if (!attributes.isRegularFile()) {
-            throw new IOException(path + ": is "
+            throw new SourceException.InvalidLocation(path + ": is "
                     + (attributes.isDirectory()
                             ? "a directory"
                             : attributes.isSymbolicLink() ? "now a symbolic link" : "a pipe or device")

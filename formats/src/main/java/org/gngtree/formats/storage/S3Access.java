@@ -16,6 +16,11 @@ public record S3Access(URI endpoint, String region, String accessKeyId, String s
         if (region.isBlank() || accessKeyId.isBlank() || secretAccessKey.isBlank()) {
             throw new IllegalArgumentException("the S3 region, access key id and secret access key must not be empty");
         }
+        // Both go into the Authorization header, which the HTTP client quotes when it refuses a character.
+        if (!(region + accessKeyId).matches("\\p{Print}+")) {
+            throw new IllegalArgumentException(
+                    "the S3 region and access key id must consist of printable ASCII characters, without a line end");
+        }
         endpoint = URI.create(endpoint.getScheme() + "://" + endpoint.getRawAuthority());
     }
 

@@ -146,9 +146,7 @@ final class S3Client {
                         return reply;
                     }
                     problem = S3Failures.describeReply(reply, access.region());
-                    if (reply.status() == HttpURLConnection.HTTP_FORBIDDEN) {
-                        throw new SourceException.AccessDenied(location + ": " + access.endpoint() + " " + problem);
-                    }
+                    checkPermanentFailure(reply.status(), location + ": " + access.endpoint() + " " + problem);
                     isRetryable = reply.status() >= 500 || reply.status() == TOO_MANY_REQUESTS;
                 } catch (ExecutionException | TimeoutException exception) {
                     problem = "did not reply: " + exception.getMessage();
@@ -166,6 +164,16 @@ final class S3Client {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException(location + ": the request was interrupted");
+        }
+    }
+
+    private static void checkPermanentFailure(int status, String message) throws SourceException {
+        switch (status) {
+            case HttpURLConnection.HTTP_FORBIDDEN -> throw new SourceException.AccessDenied(message);
+            case HttpURLConnection.HTTP_NOT_FOUND -> throw new SourceException.NotFound(message);
+            case HttpURLConnection.HTTP_MOVED_PERM, HttpURLConnection.HTTP_BAD_REQUEST ->
+                throw new SourceException.InvalidLocation(message);
+            default -> {}
         }
     }
 

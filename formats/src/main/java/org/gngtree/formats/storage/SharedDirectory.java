@@ -2,9 +2,11 @@ package org.gngtree.formats.storage;
 
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 
@@ -14,6 +16,10 @@ import java.util.concurrent.Callable;
  */
 public final class SharedDirectory {
     private static final int MAX_RANGE_BYTES = 1 << 20;
+
+    /** The JDK reports ELOOP, ENAMETOOLONG and ENOTDIR only as text, with the exception class of a failing mount. */
+    private static final List<String> INVALID_PATH_REASONS =
+            List.of("Too many levels of symbolic links", "File name too long", "Not a directory");
 
     private final Path root;
     private final TimedCalls calls;
@@ -28,7 +34,14 @@ public final class SharedDirectory {
     }
 
     Path resolveLinks(Path path) throws IOException {
-        return callWithTimeout(path, path::toRealPath);
+        try {
+            return callWithTimeout(path, path::toRealPath);
+        } catch (FileSystemException exception) {
+            if (INVALID_PATH_REASONS.stream().anyMatch(String.valueOf(exception.getReason())::startsWith)) {
+                throw new SourceException.InvalidLocation(path + ": " + exception.getReason());
+            }
+            throw exception;
+        }
     }
 
     /** Returns the file at {@code path} if its {@code realPath} is within this directory. */

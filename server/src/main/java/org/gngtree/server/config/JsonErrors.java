@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.InputCoercionException;
+import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
@@ -29,6 +30,9 @@ public final class JsonErrors {
                                         .collect(Collectors.joining(", ")));
             case ValueInstantiationException invalid
             when invalid.getCause() instanceof IllegalArgumentException cause -> String.valueOf(cause.getMessage());
+            case InvalidFormatException invalid
+            when invalid.getTargetType() == String.class ->
+                "field '%s' has an unpaired surrogate, which UTF-8 cannot represent".formatted(field);
             case MismatchedInputException _ when field.isEmpty() -> "the document must be exactly one JSON object";
             case MismatchedInputException mismatch ->
                 "field '%s' must be %s".formatted(field, describeType(mismatch.getTargetType()));

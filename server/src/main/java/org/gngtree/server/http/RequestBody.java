@@ -36,6 +36,9 @@ final class RequestBody {
     /** Up to this length, a label that is too long gets the error that names its size. */
     private static final int MAX_PARSED_LABEL_LENGTH = 16 * ChunkLabels.MAX_LABEL_BYTES;
 
+    private static final JsonMapper REQUEST_MAPPER =
+            ApiJson.MAPPER.rebuild().addModule(UnicodeStrings.createModule()).build();
+
     private static final JsonMapper LABEL_MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxStringLength(MAX_PARSED_LABEL_LENGTH)
@@ -103,7 +106,7 @@ final class RequestBody {
         long parsedBytes = estimateParsedBytes(json);
         memory.reserveAhead(parsedBytes, RequestMemory.MAX_WAIT);
         memory.addBytes(parsedBytes);
-        return ApiJson.MAPPER.readValue(isBlank(json) ? EMPTY_OBJECT : json, type);
+        return REQUEST_MAPPER.readValue(isBlank(json) ? EMPTY_OBJECT : json, type);
     }
 
     /** The parsed size depends on the number of values more than on the length: {@code {},} becomes a whole record. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gngtree.server.http.ApiFixture.assertProblem;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
@@ -139,6 +141,10 @@ class ApiRoutesTest {
                     GET /v1/builds/first | `` | parameter 'id' must be a 64-bit integer, not 'first'
                     PUT /v1/nodes/w/draining?enabled=yes | `` | parameter 'enabled' must be true or false
                     GET /v1/datasets/d/tree?path=%ff | `` | not percent-encoded UTF-8
+                    POST /v1/datasets/d/imports | {"column_names": ["a", "\\ud800"]} | 'column_names[1]' has an unpaired surrogate
+                    POST /v1/datasets/d/imports | {"fingerprints": {"\\udc00": "a"}} | surrogate
+                    POST /v1/datasets/d/imports | {"fingerprints": {"a": "\\udc00"}} | 'fingerprints.a' has an unpaired surrogate
+                    POST /v1/file-digests | {"files": [{"location": "\\ud800"}]} | 'files[0].location' has an unpaired surrogate
                     GET /v1/datasets/a%00b | `` | ``
                     """)
     void namesTheCauseOfAnInvalidRequest(String requestLine, String body, String expectedDetail) {
@@ -192,5 +198,19 @@ class ApiRoutesTest {
         assertThatThrownBy(() -> ApiServer.start(null, fixture.monitors, options))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("cannot listen on HTTP port 127.0.0.1:" + fixture.getPort());
+    }
+
+    /** The JDK's client cannot send such a path. */
+    @Test
+    void refusesAMalformedEscapeAfterASemicolon() throws IOException {
+        try (var socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            socket.getOutputStream()
+                    .write("GET /v1/datasets/a;%zz HTTP/1.0\r\nHost: localhost\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.US_ASCII)
+                    .contains(" 400 ", "percent escape");
+        }
     }
 }
