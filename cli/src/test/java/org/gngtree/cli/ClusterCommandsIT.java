@@ -187,6 +187,31 @@ class ClusterCommandsIT {
         client.runCommand("dataset", "list").assertFailure("GNGTREE_TOKEN");
         client = client.withVariable("GNGTREE_TOKEN", Files.readString(clusterDirectory.resolve("admin.token")));
         assertThat(client.runCommand("dataset", "list", "--json").parseJson()).hasToString("{\"datasets\":[]}");
+
+        Files.writeString(clusterDirectory.resolve("admin.token"), "revoked");
+        assertThat(runClusterCommand("status").findValuesAsString("state")).containsOnly("ready");
+        Files.delete(clusterDirectory.resolve("query.token"));
+        launcher.runCommand("cluster", "start", "--directory", clusterDirectory).assertFailure("admin.token");
+    }
+
+    @Test
+    void stopEndsNodesWithoutPidFilesAndFailsForNodesThatItCannotFind() throws Exception {
+        List<String> pids =
+                runClusterCommand("start", "--coordinators", 1, "--workers", 1).findValuesAsString("pid");
+        Path movedDirectory = Files.move(clusterDirectory, directory.resolve("moved"));
+        try {
+            launcher.runCommand("cluster", "stop", "--directory", movedDirectory)
+                    .assertFailure("is still running");
+        } finally {
+            Files.move(movedDirectory, clusterDirectory);
+        }
+        Files.move(clusterDirectory.resolve("pids"), directory.resolve("pids"));
+        try {
+            assertThat(runClusterCommand("status").findValuesAsString("pid")).isEqualTo(pids);
+            assertThat(runClusterCommand("stop").findValuesAsString("state")).containsOnly("down");
+        } finally {
+            Files.move(directory.resolve("pids"), clusterDirectory.resolve("pids"));
+        }
     }
 
     private void assertInvalidImportsChangeNothing(Path rows) throws IOException {

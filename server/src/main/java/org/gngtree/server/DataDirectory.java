@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
@@ -13,7 +14,7 @@ import org.gngtree.server.config.PrivateFiles;
 import org.gngtree.server.config.VersionedJson;
 
 /** The data directory of a node. It belongs to one node of one cluster, and one process at a time can open it. */
-final class DataDirectory implements Closeable {
+public final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 1;
     private static final String IDENTITY_FILE = "identity.json";
     private static final String LOCK_FILE = "node.lock";
@@ -42,6 +43,15 @@ final class DataDirectory implements Closeable {
             throw exception;
         }
         return directory;
+    }
+
+    /** Returns whether another process has the directory open. A node that starts during the call fails. */
+    public static boolean isInUse(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
+            return channel.tryLock() == null;
+        } catch (NoSuchFileException exception) {
+            return false;
+        }
     }
 
     Path getBlobDirectory() {

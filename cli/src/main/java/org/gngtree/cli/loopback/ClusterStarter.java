@@ -20,7 +20,7 @@ final class ClusterStarter {
     /** How long to wait for an unresponsive node that was already running, and for a dying process to release its ports. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
-    private static final long MIN_HEAP_MEBIBYTES = 512;
+    private static final long MIN_HEAP_MEBIBYTES = 1024;
     private static final long MAX_HEAP_MEBIBYTES = 4096;
 
     private final LoopbackCluster cluster;
@@ -87,7 +87,12 @@ final class ClusterStarter {
         }
         OptionalInt usedPort = node.findUsedPort();
         if (usedPort.isEmpty()) {
-            startedProcesses.put(node, node.startProcess("-Xms64m -Xmx" + computeHeapMebibytes() + "m " + javaOptions));
+            long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize();
+            startedProcesses.put(
+                    node,
+                    node.startProcess(
+                            "-Xms64m -Xmx" + computeHeapMebibytes(memoryBytes, nodes.size()) + "m " + javaOptions));
         } else if (hasElapsed(GRACE_PERIOD)) {
             hasPortConflict = true;
             throw new CommandFailure(
@@ -112,11 +117,9 @@ final class ClusterStarter {
         return conditions;
     }
 
-    /** The nodes share half of the machine's memory. */
-    private long computeHeapMebibytes() {
-        long memoryBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp((memoryBytes >> 20) / 2 / nodes.size(), MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
+    /** The nodes share half of the machine's memory. A heap grows only on demand, so the minimums may exceed that. */
+    static long computeHeapMebibytes(long memoryBytes, int nodeCount) {
+        return Math.clamp((memoryBytes >> 20) / 2 / nodeCount, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
     }
 
     private boolean hasElapsed(Duration duration) {

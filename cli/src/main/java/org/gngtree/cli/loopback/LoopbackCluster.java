@@ -17,23 +17,27 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
 import org.gngtree.api.NodeStatus;
 import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cli.loopback.LoopbackStatus.State;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.config.NodeConfiguration;
 import org.gngtree.server.config.PrivateFiles;
+import org.gngtree.server.config.SecurityConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster whose nodes are detached processes on this machine, with all its files in one directory. */
 public final class LoopbackCluster implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration UNLOCK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_START_ATTEMPT_COUNT = 4;
 
@@ -54,7 +58,7 @@ public final class LoopbackCluster implements AutoCloseable {
         if (configuration.security() != null) {
             var files = new ConfigurationDirectory(directory);
             options = options.withCaCertificate(files.getCaCertificateFile())
-                    .withToken(Files.readString(files.getAdminTokenFile()).strip());
+                    .withToken(findToken(files, configuration.security()));
         }
         statusClient = new GngTreeClient(options.withSingleAttempt(STATUS_TIMEOUT));
     }
@@ -99,7 +103,7 @@ public final class LoopbackCluster implements AutoCloseable {
                     .mapToObj(index -> CompletableFuture.supplyAsync(() -> getNodeStatus(index), executor))
                     .toList();
             List<LoopbackStatus.Node> statuses =
-                    requests.stream().map(CompletableFuture::join).toList();
+                    requests.stream().map(Tasks::joinUnwrapped).toList();
             return new LoopbackStatus(
                     statuses.stream().map(LoopbackStatus.Node::endpoint).toList(), statuses);
         }
@@ -116,6 +120,10 @@ public final class LoopbackCluster implements AutoCloseable {
             long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
             for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
                 awaitExit(entry.getKey(), entry.getValue(), deadlineNanos);
+            }
+            long unlockDeadlineNanos = System.nanoTime() + UNLOCK_TIMEOUT.toNanos();
+            for (NodeProcess node : nodes) {
+                awaitUnlock(node, unlockDeadlineNanos);
             }
         }
     }
@@ -154,7 +162,7 @@ public final class LoopbackCluster implements AutoCloseable {
     private LoopbackStatus.Node getNodeStatus(int nodeIndex) {
         NodeProcess process = nodes.get(nodeIndex);
         Long pid = process.findProcess().map(ProcessHandle::pid).orElse(null);
-        NodeStatus reply = pid == null ? null : requestNodeStatus(nodeIndex);
+        NodeStatus reply = pid == null && !process.isDataDirectoryInUse() ? null : requestNodeStatus(nodeIndex);
         State state;
         if (reply == null) {
             state = pid == null ? State.DOWN : State.UNRESPONSIVE;
@@ -179,7 +187,42 @@ public final class LoopbackCluster implements AutoCloseable {
         try {
             return statusClient.withFirstEndpoint(nodeIndex).getNodeStatus();
         } catch (ApiException exception) {
+            if (exception.getCode() == ErrorCode.UNAUTHENTICATED) {
+                var files = new ConfigurationDirectory(directory);
+                throw new CommandFailure("%s is running, but refuses the token; write a valid token to %s or %s"
+                        .formatted(
+                                nodes.get(nodeIndex).getNode().name(),
+                                files.getAdminTokenFile(),
+                                files.getQueryTokenFile()));
+            }
             return null;
+        }
+    }
+
+    /** Returns a token of the directory that has not been revoked. Either role may read a node's status. */
+    private static @Nullable String findToken(ConfigurationDirectory files, SecurityConfiguration security)
+            throws IOException {
+        for (Path file : List.of(files.getAdminTokenFile(), files.getQueryTokenFile())) {
+            if (Files.exists(file)) {
+                String token = Files.readString(file).strip();
+                String hash = SecurityConfiguration.hashToken(token);
+                if (security.adminTokenHashes().contains(hash)
+                        || security.queryTokenHashes().contains(hash)) {
+                    return token;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static void awaitUnlock(NodeProcess node, long deadlineNanos) throws InterruptedException {
+        while (node.isDataDirectoryInUse()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CommandFailure(
+                        "%s is still running, in a process whose command line does not name %s; end the process that has node.lock open there"
+                                .formatted(node.getNode().name(), node.getDataDirectory()));
+            }
+            Thread.sleep(STOP_POLL_INTERVAL);
         }
     }
 

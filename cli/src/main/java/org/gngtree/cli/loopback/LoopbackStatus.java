@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The result of {@code cluster start}, {@code cluster status} and {@code cluster stop}. */
 public record LoopbackStatus(List<String> endpoints, List<Node> nodes) {
 
-    /** One node. {@code pid} is null if it is down, and {@code release} if it does not answer or predates 0.3.0. */
+    /** One node. {@code pid} is null if it is down or its process is unknown, and {@code release} if it does not answer or predates 0.3.0. */
     public record Node(
             String name,
             NodeRole role,

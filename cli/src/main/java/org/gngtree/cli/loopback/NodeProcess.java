@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.gngtree.cli.console.CommandFailure;
+import org.gngtree.server.DataDirectory;
 import org.gngtree.server.config.NodeAddress;
 import org.gngtree.server.config.NodeConfiguration;
 
@@ -57,8 +58,24 @@ final class NodeProcess {
         return clusterDirectory.resolve("logs", node.name() + ".log");
     }
 
-    /** Returns the process in the pid file if it is alive and is still this node, rather than a reuse of its id. */
+    /** Returns the process that runs this node, even if the pid file is lost or outdated. */
     Optional<ProcessHandle> findProcess() {
+        return findRecordedProcess()
+                .or(() ->
+                        ProcessHandle.allProcesses().filter(this::isRunningNode).findFirst());
+    }
+
+    /** Returns whether any process has the data directory open, under whichever path. */
+    boolean isDataDirectoryInUse() {
+        try {
+            return DataDirectory.isInUse(getDataDirectory());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns the process in the pid file if it is alive and is still this node, rather than a reuse of its id. */
+    private Optional<ProcessHandle> findRecordedProcess() {
         try {
             long pid = Long.parseLong(Files.readString(getPidFile()).strip());
             return ProcessHandle.of(pid).filter(this::isRunningNode);
