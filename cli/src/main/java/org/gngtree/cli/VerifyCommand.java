@@ -43,11 +43,8 @@ final class VerifyCommand implements Callable<Integer> {
 
     static void checkValid(VerifyReport report) {
         if (!report.valid()) {
-            throw new CommandFailure("version %d is invalid; problem 1 of %d: %s"
-                    .formatted(
-                            report.version(),
-                            report.problems().size(),
-                            report.problems().getFirst()));
+            throw new CommandFailure("version %d is invalid; its first problem: %s"
+                    .formatted(report.version(), report.problems().getFirst()));
         }
     }
 }

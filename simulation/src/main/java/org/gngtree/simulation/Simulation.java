@@ -155,9 +155,7 @@ public final class Simulation {
         for (DatasetStatus.Version version : datasetClient.getStatus().versions()) {
             Optional<VerifyReport> report = datasetClient.verifyVersion(version);
             trace.require(
-                    report.isPresent()
-                            && report.get().valid()
-                            && report.get().damagedReplicas().isEmpty(),
+                    report.isPresent() && report.get().valid() && report.get().hasAllReplicas(),
                     "verify",
                     () -> version + " has the report " + report);
         }

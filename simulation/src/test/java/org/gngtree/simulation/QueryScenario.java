@@ -2,14 +2,18 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterShape;
@@ -36,6 +40,20 @@ final class QueryScenario {
 
     <T> T callApi(Function<ClusterApi, T> call) {
         return client.callNode(cluster.getNode("worker-0"), call);
+    }
+
+    /** Imports {@code chunkCount} chunks into {@link #DATASET}. Row {@code id} is the vector {@code [id]}. */
+    void importLine(int chunkCount, int chunkRowCount) {
+        ImportRequest request = new ImportRequest(1, (long) chunkCount * chunkRowCount);
+        long importId = client.callWithRetries("begin", api -> api.beginImport(DATASET, request, "import"))
+                .id();
+        for (int index = 0; index < chunkCount; index++) {
+            int chunkIndex = index;
+            ByteBuffer rows = ByteBuffer.allocate(chunkRowCount * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            IntStream.range(0, chunkRowCount).forEach(row -> rows.putFloat(chunkIndex * chunkRowCount + row));
+            client.runWithRetries("upload", api -> api.uploadChunk(importId, chunkIndex, null, rows.array()));
+        }
+        client.callWithRetries("commit", api -> api.commitImport(importId, chunkCount));
     }
 
     /** Builds {@link #DATASET} again, and returns the new version. */

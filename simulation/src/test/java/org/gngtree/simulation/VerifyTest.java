@@ -2,23 +2,28 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.api.VerifyReport;
+import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.gngtree.simulation.workload.DatasetClient;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Verification takes the rows from the input chunks where it cannot read a row file. */
+/** What verification reports about damaged, moving and unreachable files. */
 class VerifyTest {
+    private final ScriptedCluster scripted = new ScriptedCluster();
+
+    /** Verification takes the rows from the input chunks where it cannot read a row file. */
     @ParameterizedTest(name = "row files are deleted: {0}")
     @ValueSource(booleans = {false, true})
     void versionWithoutIntactRowFilesIsValid(boolean deletesFiles) {
-        ScriptedCluster scripted = new ScriptedCluster();
         DatasetClient datasets = new DatasetClient(scripted.cluster, scripted.dataset);
         scripted.runScenario(() -> {
             scripted.importer.appendRows(1000);
@@ -44,6 +49,130 @@ class VerifyTest {
                     .orElseThrow();
             assertThat(report.problems()).isEmpty();
             assertThat(report.damagedReplicas()).isEmpty();
+            assertThat(report.damagedCacheFiles()).hasSameSizeAs(rowFileNames);
         });
+    }
+
+    @Test
+    void waitsForALiveWorkerThatIsFarSlowerThanTheOthers() {
+        QueryScenario scenario = new QueryScenario(3);
+        scenario.runChecks(() -> scenario.importLine(50, 1), () -> {
+            SimulatedNode worker = scenario.cluster.getNode("worker-1");
+            String name = scenario.cluster
+                    .getCommittedCatalog()
+                    .requireDataset(QueryScenario.DATASET)
+                    .input()
+                    .findChunk(0)
+                    .blobName();
+            corruptFile(worker, name);
+            // About a second per file.
+            worker.getMachine().setBackgroundSlowdown(1000);
+
+            assertThat(scenario.callApi(api -> api.verifyVersion(QueryScenario.DATASET, null))
+                            .damagedReplicas())
+                    .containsExactly(name + " on worker-1");
+        });
+    }
+
+    @ParameterizedTest(name = "the disk hangs: {0}")
+    @ValueSource(booleans = {false, true})
+    void namesAWorkerThatIsDown(boolean hangsDisk) {
+        runAfterBuild(() -> {
+            SimulatedNode holder =
+                    scripted.listHolders(scripted.findFirstChunk()).getLast();
+            if (hangsDisk) {
+                holder.getMachine().setDiskSlowdown(1_000_000);
+            } else {
+                holder.getMachine().killProcess();
+            }
+
+            VerifyReport report = verifyVersion();
+
+            assertThat(report.valid()).isTrue();
+            assertThat(report.uncheckedWorkers()).containsExactly(holder.getName());
+        });
+    }
+
+    @Test
+    void listsEveryDamagedReplica() {
+        QueryScenario scenario = new QueryScenario(3);
+        scenario.runChecks(() -> scenario.importLine(150, 1), () -> {
+            SimulatedNode worker = scenario.cluster.getNode("worker-1");
+            List.copyOf(worker.getMachine().getDisk().getFiles().keySet()).stream()
+                    .filter(BlobKind.CHUNK::matchesName)
+                    .forEach(name -> corruptFile(worker, name));
+
+            assertThat(scenario.callApi(api -> api.verifyVersion(QueryScenario.DATASET, null))
+                            .damagedReplicas())
+                    .hasSize(150);
+        });
+    }
+
+    @Test
+    void listsADamagedCellFile() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadCorrelatedRows(2000);
+            scripted.builds.awaitBuild(scripted.builds.submitBuildWithRowFiles(scripted.dataset));
+            scripted.client.sleep(Duration.ofMinutes(1));
+            assertThat(verifyVersion().damagedCacheFiles()).isEmpty();
+            List<String> expected = new ArrayList<>();
+            for (SimulatedNode node : scripted.cluster.getNodes()) {
+                node.getMachine().getDisk().getFiles().forEach((name, file) -> {
+                    if (BlobKind.CELLS.matchesName(name)) {
+                        file.invertByte(file.getSize() - 1);
+                        expected.add(name + " on " + node.getName());
+                    }
+                });
+            }
+
+            assertThat(verifyVersion().damagedCacheFiles()).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected);
+        });
+    }
+
+    @ParameterizedTest(name = "the holder is removed: {0}")
+    @ValueSource(booleans = {false, true})
+    void replicasInTransitArePendingAndNotDamaged(boolean removesHolder) {
+        runAfterBuild(() -> {
+            Blob chunk = scripted.findFirstChunk();
+            assertThat(verifyVersion().hasAllReplicas()).isTrue();
+            Runnable resumeCopies =
+                    scripted.cluster.getNetwork().delayCalls(_ -> true, "blob.read", Duration.ofMinutes(1));
+            String holder = chunk.replicas().getFirst();
+            if (removesHolder) {
+                scripted.cluster.retireNode(scripted.cluster.getNode(holder));
+                scripted.client.sleep(Duration.ofSeconds(15));
+                scripted.client.runWithRetries("remove", api -> api.removeNode(holder, "key"));
+            } else {
+                scripted.client.runWithRetries("drain", api -> api.setDraining(holder, true, null));
+            }
+            while (chunk.replicas().containsAll(scripted.findFirstChunk().replicas())) {
+                scripted.client.sleep(Duration.ofMillis(10));
+            }
+
+            VerifyReport report = verifyVersion();
+
+            assertThat(report.damagedReplicas()).isEmpty();
+            assertThat(report.pendingReplicas()).anyMatch(replica -> replica.startsWith(chunk.name()));
+            resumeCopies.run();
+        });
+    }
+
+    private void runAfterBuild(Runnable checks) {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(1000, false);
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            scripted.convergence.awaitStorage();
+            checks.run();
+        });
+    }
+
+    private VerifyReport verifyVersion() {
+        return scripted.client.callNode(
+                scripted.cluster.getNode("coordinator-0"), api -> api.verifyVersion(scripted.dataset.getName(), null));
+    }
+
+    private static void corruptFile(SimulatedNode node, String name) {
+        SimulatedFile file = node.getMachine().getDisk().getFiles().get(name);
+        file.invertByte(file.getSize() / 2);
     }
 }

@@ -11,6 +11,7 @@ import org.gngtree.cluster.dispatch.TaskDispatcher;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Arguments;
+import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.formats.storage.ContentDigest;
 import org.gngtree.formats.storage.InputFile;
@@ -58,7 +59,9 @@ public final class FileDigester {
                                     /* allowsStealing= */ true,
                                     (worker, index) -> node.peers().callNode(worker, DIGEST, tasks.get(index)),
                                     (index, digest) -> digests[index] = digest)
-                            .runTasks(IntStream.range(0, tasks.size()).boxed().toList(), () -> {});
+                            .runTasks(
+                                    IntStream.range(0, tasks.size()).boxed().toList(),
+                                    RequestContext.getCurrent()::checkClientConnected);
                     return List.of(digests);
                 });
     }

@@ -1,7 +1,9 @@
 package org.gngtree.cluster.query;
 
+import java.util.List;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Deadline;
+import org.gngtree.core.search.Query;
 
 /** The calls with which a receiving node has shards searched. */
 public final class SearchMethods {
@@ -37,7 +39,23 @@ public final class SearchMethods {
 
     /** Returns the most hits that {@link #SEARCH} and {@link #RELAY} return for each range query of {@code request}. */
     public static int getHitLimit(SearchRequest request) {
-        return Math.clamp(4L * MAX_HIT_LIMIT / request.shardQueries().size(), MIN_HIT_LIMIT, MAX_HIT_LIMIT);
+        return getHitLimit(request.shardQueries().size());
+    }
+
+    /** Returns the most hits of a reply of {@link #SEARCH} or {@link #RELAY} to all of {@code shardQueries}. */
+    public static long computeMaxHitCount(List<ShardQuery> shardQueries) {
+        long hitCount = 0;
+        for (ShardQuery shardQuery : shardQueries) {
+            Query query = shardQuery.query();
+            hitCount += query instanceof Query.Knn knn
+                    ? knn.k()
+                    : Math.min(query.getMaxHitCount(), getHitLimit(shardQueries.size()));
+        }
+        return hitCount;
+    }
+
+    private static int getHitLimit(int queryCount) {
+        return Math.clamp(4L * MAX_HIT_LIMIT / queryCount, MIN_HIT_LIMIT, MAX_HIT_LIMIT);
     }
 
     private static RpcMethod<Long, Boolean> defineCheck(String name) {

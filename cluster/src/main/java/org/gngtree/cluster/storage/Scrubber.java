@@ -10,7 +10,6 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
-import org.gngtree.core.rows.RowFile;
 import org.gngtree.core.shard.ShardSummary;
 
 /** Periodically rereads the replicas and the row files of this node, which marks the damaged ones. */
@@ -62,10 +61,7 @@ final class Scrubber {
                     .getManifest(catalog, BlobNames.getOwnerId(name))
                     .manifest()
                     .getSummary(BlobNames.getIndex(name));
-            store.streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
-                RowFile.open(source, name, summary).checkRows();
-                return true;
-            });
+            CacheFileChecker.checkFile(store, name, summary);
         }
     }
 }

@@ -10,6 +10,7 @@ import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.BlockLayout;
+import org.gngtree.core.io.RecordReader;
 import org.gngtree.core.io.SectionReader;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
@@ -82,6 +83,22 @@ public final class CellFile implements Closeable {
             return true;
         } catch (IOException exception) {
             return false;
+        }
+    }
+
+    /** Reads all cells, and throws {@link CorruptDataException} if one fails its checksum. */
+    public void checkCells() throws IOException {
+        RecordReader reader = new RecordReader();
+        for (CellGroup group : groups) {
+            int columnCount = group.grid().origins().length + (group.isExact() ? 0 : 1);
+            for (int index = 0; index < columnCount; index++) {
+                BlockLayout column = group.getColumn(index);
+                // A read of the mapping would report a truncation as an InternalError.
+                reader.loadRecords(source, column, 0, column.recordCount());
+                for (int record = 0; record < column.recordCount(); record += column.getBlockRecordCount()) {
+                    reader.locateRecord(record);
+                }
+            }
         }
     }
 

@@ -89,7 +89,7 @@ final class VersionCheck {
             if (build == null
                     || !result.valid()
                     || !result.problems().isEmpty()
-                    || (!result.damagedReplicas().isEmpty() && lastAudits.containsValue(operation))
+                    || (!result.hasAllReplicas() && lastAudits.containsValue(operation))
                     || result.rowCount() != build.rowCount()
                     || result.maxLeafSize() > build.leafSize()
                     || !result.treeDigest().equals(build.treeDigest())) {

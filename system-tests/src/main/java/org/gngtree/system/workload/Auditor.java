@@ -37,7 +37,6 @@ final class Auditor {
     }
 
     private static boolean reportsDamagedReplicas(Operation verify) {
-        return verify.hasSucceeded()
-                && !verify.parseReply(VerifyReport.class).damagedReplicas().isEmpty();
+        return verify.hasSucceeded() && !verify.parseReply(VerifyReport.class).hasAllReplicas();
     }
 }

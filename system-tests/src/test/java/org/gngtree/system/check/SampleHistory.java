@@ -188,7 +188,17 @@ final class SampleHistory {
         addFinalReads(Operation.AUDITOR);
         DatasetStatus.Version last = versions.getLast();
         VerifyReport report = new VerifyReport(
-                true, last.version(), last.rowCount(), 40, LEAF_SIZE, last.treeDigest(), List.of(), List.of());
+                true,
+                last.version(),
+                last.rowCount(),
+                40,
+                LEAF_SIZE,
+                last.treeDigest(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
         addCall(Operation.AUDITOR, requests.verifyVersion(last.version()), 1, report);
     }
 

@@ -250,7 +250,7 @@ final class Scenario {
             Operation verify = sendRequest(cluster.getLeader(), request);
             return verify.hasSucceeded()
                     && verify.parseReply(VerifyReport.class).valid()
-                    && verify.parseReply(VerifyReport.class).damagedReplicas().isEmpty();
+                    && verify.parseReply(VerifyReport.class).hasAllReplicas();
         });
         logEvent("repaired");
         listFiles();

@@ -107,10 +107,12 @@ final class SearchRelay {
     private static final class MergedResult {
         private final SearchCounts counts = new SearchCounts();
         private final int hitLimit;
+        private final RequestMemory memory;
         private @Nullable HitAccumulator accumulator;
 
         MergedResult(Query query, int rangeHitLimit, RequestMemory memory) {
             hitLimit = query instanceof Query.Knn ? Query.MAX_K : rangeHitLimit;
+            this.memory = memory;
             accumulator = new HitAccumulator(query, memory);
         }
 
@@ -119,8 +121,11 @@ final class SearchRelay {
             Hits hits = result.hits();
             if (hits != null && accumulator != null) {
                 accumulator.addHits(hits);
+            } else if (hits != null) {
+                memory.removeBytes(hits.ids().length * HitAccumulator.BYTES_PER_HIT);
             }
-            if (hits == null || (accumulator != null && accumulator.getHitCount() > hitLimit)) {
+            if (accumulator != null && (hits == null || accumulator.getHitCount() > hitLimit)) {
+                memory.removeBytes(accumulator.getHitCount() * HitAccumulator.BYTES_PER_HIT);
                 accumulator = null;
             }
         }

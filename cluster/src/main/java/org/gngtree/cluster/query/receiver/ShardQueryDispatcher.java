@@ -36,7 +36,6 @@ import org.gngtree.cluster.runtime.Deadline;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.core.search.Hits;
-import org.gngtree.core.search.Query;
 import org.gngtree.core.search.SearchResult;
 
 /**
@@ -229,10 +228,8 @@ final class ShardQueryDispatcher {
 
     /** Keeps the messages of a large batch independent of the number of workers. */
     private int computeCallLimit(List<ShardQuery> shardQueries) {
-        long callBytes = ShardQuery.estimateBytes(shardQueries);
-        for (ShardQuery shardQuery : shardQueries) {
-            callBytes += shardQuery.query() instanceof Query.Knn knn ? knn.k() * HitAccumulator.BYTES_PER_HIT : 0;
-        }
+        long callBytes = ShardQuery.estimateBytes(shardQueries)
+                + SearchMethods.computeMaxHitCount(shardQueries) * HitAccumulator.BYTES_PER_HIT;
         long maxBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_CONCURRENT_REQUEST_COUNT;
         return Math.clamp(maxBytes / callBytes, MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
     }
