@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.BuildRequest;
@@ -27,6 +28,9 @@ import tools.jackson.databind.JsonNode;
 /** Processes with a real heap, in which memory that no pool counts ends the process. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 class SmallHeapIT {
+    private static final Path SAMPLES =
+            Path.of("../formats/src/test/resources/samples").toAbsolutePath().normalize();
+
     @TempDir
     private Path directory;
 
@@ -61,6 +65,21 @@ class SmallHeapIT {
         }
     }
 
+    /** One page of the file takes 256 MiB when it is decoded. */
+    @Test
+    void refusesAFileWhosePagesExceedTheHeap() throws Exception {
+        String endpoint = startCluster().endpoints().getFirst().toString();
+        try {
+            Function<String, CommandResult> importFile = name -> CommandResult.runInProcess(
+                    "dataset", "import", name, SAMPLES.resolve(name), "--on-workers", "--endpoint", endpoint);
+
+            importFile.apply("large-page.parquet").assertFailure("MiB of memory", "without --on-workers");
+            importFile.apply("lists.parquet").assertSuccess();
+        } finally {
+            stopCluster();
+        }
+    }
+
     @Test
     void localQueryAnswersAFullPageOnManyThreads() throws Exception {
         Path rows = directory.resolve("rows.fbin");
@@ -88,6 +107,7 @@ class SmallHeapIT {
 
     private ClientOptions startCluster() throws Exception {
         JsonNode status = Launcher.create(directory)
+                .withVariable("GNGTREE_IMPORT_SOURCES", SAMPLES.toString())
                 .withVariable("GNGTREE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2 -XX:G1HeapRegionSize=2m -Xmx160m")
                 .runCommand("cluster", "start", "--directory", "cluster", "--coordinators", 1, "--workers", 1, "--json")
                 .parseJson();

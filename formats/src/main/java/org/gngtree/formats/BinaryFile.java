@@ -8,6 +8,9 @@ import java.nio.channels.SeekableByteChannel;
 
 /** An open input file with positional reads that report a premature end as a truncated file. */
 final class BinaryFile implements Closeable {
+    /** A file channel reads through a direct buffer of the requested size, which its thread then keeps. */
+    static final int MAX_READ_BYTES = 8 << 20;
+
     private final String location;
     private final SeekableByteChannel channel;
 

@@ -50,6 +50,13 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         return createSelection(names, indexes, selection.labelIndex, selection.isAllScalars);
     }
 
+    static InvalidVectorFileException createAmbiguityError(String location, String firstName, String secondName) {
+        return new InvalidVectorFileException(
+                location,
+                "the columns '" + firstName + "' and '" + secondName
+                        + "' both hold lists; select one with --vector-column");
+    }
+
     static String formatNames(List<String> names) {
         return names.stream().limit(MAX_LISTED_NAME_COUNT).collect(Collectors.joining(", "))
                 + (names.size() > MAX_LISTED_NAME_COUNT ? ", ..." : "");
@@ -79,10 +86,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         }
         int[] listIndexes = remaining.stream().filter(isList).toArray();
         if (listIndexes.length > 1) {
-            throw new InvalidVectorFileException(
-                    location,
-                    "the columns '" + names.get(listIndexes[0]) + "' and '" + names.get(listIndexes[1])
-                            + "' both hold lists; select one with --vector-column");
+            throw createAmbiguityError(location, names.get(listIndexes[0]), names.get(listIndexes[1]));
         }
         if (listIndexes.length == 1) {
             return createSelection(names, listIndexes, labelIndex, /* isAllScalars= */ false);
@@ -122,7 +126,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
             throw new InvalidVectorFileException(
                     location, "has no column '" + name + "'; its columns are " + formatNames(names));
         }
-        if (names.lastIndexOf(names.get(index)) != index) {
+        if (indexOfName(names.reversed(), name) != names.size() - 1 - index) {
             throw new InvalidVectorFileException(location, "has several columns named '" + name + "'");
         }
         return index;

@@ -48,19 +48,34 @@ public record FileChunks(int firstIndex, long rowCount, int chunkRowCount) {
     /** Like {@link #readChunk}, but stores the rows at the start of {@code destination} and returns their labels. */
     public List<String> readRows(VectorFile.RowCursor cursor, int index, int maxLabelBytes, float[] destination)
             throws IOException {
-        long firstRow = getFirstRow(index);
-        List<String> labels = cursor.readRows(firstRow, getRowCount(index), destination, 0);
+        VectorFile file = cursor.getFile();
+        int count = getRowCount(index);
+        // A column of long texts is refused after one batch, before a whole chunk of them exhausts the heap.
+        int batchRowCount =
+                file.options().labelColumn() == null ? count : RoundingCheck.getBatchRowCount(file.dimension());
+        List<String> labels = new ArrayList<>();
+        for (int row = 0; row < count; row += batchRowCount) {
+            long firstRow = getFirstRow(index) + row;
+            List<String> batchLabels = cursor.readRows(
+                    firstRow, Math.min(batchRowCount, count - row), destination, row * file.dimension());
+            checkLabels(file, firstRow, batchLabels, maxLabelBytes);
+            labels.addAll(batchLabels);
+        }
         cursor.checkUnchanged();
+        return labels;
+    }
+
+    private static void checkLabels(VectorFile file, long firstRow, List<String> labels, int maxLabelBytes)
+            throws InvalidVectorFileException {
         for (int row = 0; row < labels.size(); row++) {
             int labelBytes = labels.get(row).getBytes(StandardCharsets.UTF_8).length;
             if (labelBytes > maxLabelBytes) {
                 throw new InvalidVectorFileException(
-                        cursor.getFile().input().getLocation(),
+                        file.input().getLocation(),
                         firstRow + row,
                         "has a label of " + labelBytes + " bytes; the limit is " + maxLabelBytes);
             }
         }
-        return labels;
     }
 
     private long getFirstRow(int index) {

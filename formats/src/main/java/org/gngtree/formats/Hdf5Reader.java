@@ -32,10 +32,12 @@ final class Hdf5Reader implements RowReader {
     private final int dimension;
     private final long rowCount;
     private final Hdf5Dataset.Layout layout;
+    private final long decoderBytes;
     private final @Nullable MatrixReader contiguousRows;
     private long nextRow;
 
-    private Hdf5Reader(InputFile input, MonitoredChannel channel, ReadOptions options) throws IOException {
+    private Hdf5Reader(InputFile input, MonitoredChannel channel, ReadOptions options, DecoderLimit limit)
+            throws IOException {
         location = input.getLocation();
         this.channel = channel;
         Hdf5Storage storage = Hdf5Storage.open(location, channel);
@@ -65,6 +67,8 @@ final class Hdf5Reader implements RowReader {
                                 labelPath,
                                 hierarchy.resolvePath(labelPath).getLast()),
                         rowCount);
+        decoderBytes = layout.estimateBytes() + (labelDataset == null ? 0 : labelDataset.estimateBytes());
+        limit.checkBytes(location, decoderBytes);
         MatrixLayout rows = new MatrixLayout(
                 storage.getUserBlockSize() + layout.address(),
                 rowCount,
@@ -76,10 +80,10 @@ final class Hdf5Reader implements RowReader {
         contiguousRows = layout.chunks().isEmpty() ? MatrixReader.open(input, _ -> rows) : null;
     }
 
-    static Hdf5Reader open(InputFile input, ReadOptions options) throws IOException {
+    static Hdf5Reader open(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
         MonitoredChannel channel = new MonitoredChannel(input.openChannel());
         try {
-            return new Hdf5Reader(input, channel, options);
+            return new Hdf5Reader(input, channel, options, limit);
         } catch (IOException exception) {
             channel.close();
             throw exception;
@@ -90,8 +94,10 @@ final class Hdf5Reader implements RowReader {
     }
 
     /** Returns the memory that decoding the chunks takes. Opening the file decodes none. */
-    long estimateDecoderBytes() {
-        return layout.estimateBytes() + (labelDataset == null ? 0 : labelDataset.estimateBytes());
+    static long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
+        try (Hdf5Reader reader = open(input, options, limit)) {
+            return reader.decoderBytes;
+        }
     }
 
     @Override

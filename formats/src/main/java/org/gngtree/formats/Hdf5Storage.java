@@ -113,7 +113,11 @@ final class Hdf5Storage extends HdfFileChannel {
         }
         byte[] bytes = new byte[Math.toIntExact(byteCount)];
         try {
-            getFileChannel().read(ByteBuffer.wrap(bytes), getUserBlockSize() + address);
+            for (int offset = 0; offset < bytes.length; offset += BinaryFile.MAX_READ_BYTES) {
+                ByteBuffer part =
+                        ByteBuffer.wrap(bytes, offset, Math.min(BinaryFile.MAX_READ_BYTES, bytes.length - offset));
+                getFileChannel().read(part, getUserBlockSize() + address + offset);
+            }
         } catch (IOException exception) {
             throw new HdfException(exception.getMessage(), exception);
         }

@@ -2,12 +2,15 @@ package org.gngtree.formats;
 
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +36,26 @@ final class JsonLinesReader extends RecordReader {
     private final JsonParser parser;
     private final ReadOptions options;
     private final Map<String, Object> fields = new LinkedHashMap<>();
+    private final CharsetEncoder labelEncoder = StandardCharsets.UTF_8.newEncoder();
 
     private @Nullable String labelField;
 
     /** The fields of row 0 if each further field would be a coordinate, and otherwise null. */
     private @Nullable Set<String> allowedFields;
 
+    /** If the vector is by default the only list, its field and those that options name; otherwise null. */
+    private @Nullable Set<String> excludedFields;
+
     private double[] numbers = new double[64];
     private long lineNumber;
 
-    /** A value that is neither a scalar nor an array of numbers. */
-    private record OtherValue(String description) {}
+    /**
+     * A value that is neither a scalar nor a readable array of numbers.
+     *
+     * @param isNumeric whether it is null, or an array of nothing but numbers, nulls and such arrays
+     * @param maxListLength the length of the longest list of numbers within it
+     */
+    private record OtherValue(String description, boolean isNumeric, int maxListLength) {}
 
     private JsonLinesReader(InputFile input, ReadOptions options) throws IOException {
         super(input.getLocation());
@@ -124,6 +136,7 @@ final class JsonLinesReader extends RecordReader {
             selectFields();
         }
         checkFieldNames();
+        checkOtherLists();
         for (String name : getColumnNames()) {
             Object value = getField(name);
             if (value instanceof double[] vector) {
@@ -143,19 +156,26 @@ final class JsonLinesReader extends RecordReader {
                 throw createRowError("has " + describeValue(value) + " in field '" + labelField
                         + "'; a label must be a string or a number");
             }
+            if (!labelEncoder.canEncode(label)) {
+                throw createRowError("has a label with an unpaired surrogate, which is not valid UTF-8");
+            }
             setLabel(label);
         }
     }
 
     private void selectFields() throws InvalidVectorFileException {
         List<String> names = List.copyOf(fields.keySet());
-        Predicate<Object> isList = value -> value instanceof double[] vector && vector.length > 0;
         ColumnSelection columns = ColumnSelection.selectColumns(
-                location, names, index -> isList.test(fields.get(names.get(index))), options);
+                location, names, index -> isNumberList(Objects.requireNonNull(fields.get(names.get(index)))), options);
         setColumns(columns);
         labelField = columns.labelIndex() < 0 ? null : names.get(columns.labelIndex());
         if (columns.isAllScalars()) {
             allowedFields = Set.copyOf(names);
+        } else if (options.vectorColumns().isEmpty()) {
+            excludedFields = new HashSet<>(columns.vectorNames());
+            for (String name : options.listNamedColumns()) {
+                excludedFields.add(names.get(ColumnSelection.findColumn(location, names, name)));
+            }
         }
     }
 
@@ -172,6 +192,26 @@ final class JsonLinesReader extends RecordReader {
         }
     }
 
+    /**
+     * The intended vector may be null or absent in row 0, where another list is then the only one. A list within an
+     * object, such as metadata, competes only if it is longer.
+     */
+    private void checkOtherLists() throws InvalidVectorFileException {
+        if (excludedFields == null) {
+            return;
+        }
+        String vectorField = getColumnNames().getFirst();
+        int dimension = getMaxListLength(getField(vectorField));
+        for (Map.Entry<String, Object> field : fields.entrySet()) {
+            Object value = field.getValue();
+            if (!excludedFields.contains(field.getKey())
+                    && dimension > 0
+                    && (isNumberList(value) || getMaxListLength(value) > dimension)) {
+                throw ColumnSelection.createAmbiguityError(location, vectorField, field.getKey());
+            }
+        }
+    }
+
     private Object getField(String name) throws InvalidVectorFileException {
         Object value = fields.get(name);
         if (value == null) {
@@ -181,32 +221,68 @@ final class JsonLinesReader extends RecordReader {
     }
 
     /** Returns the text of a scalar, the numbers of an array, or an {@link OtherValue}. */
-    private Object readValue() throws InvalidVectorFileException {
-        JsonToken token = parser.currentToken();
-        if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
-            return parser.getString();
-        }
-        if (token != JsonToken.START_ARRAY) {
-            String description = token == JsonToken.START_OBJECT ? "an object" : parser.getString();
-            parser.skipChildren();
-            return new OtherValue(description);
-        }
+    private Object readValue() {
+        return switch (parser.currentToken()) {
+            case VALUE_STRING, VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parser.getString();
+            case START_ARRAY -> readArray();
+            case START_OBJECT -> {
+                int maxListLength = 0;
+                while (parser.nextName() != null) {
+                    parser.nextToken();
+                    maxListLength = Math.max(maxListLength, getMaxListLength(readValue()));
+                }
+                yield new OtherValue("an object", /* isNumeric= */ false, maxListLength);
+            }
+            default -> new OtherValue(parser.getString(), parser.hasToken(JsonToken.VALUE_NULL), 0);
+        };
+    }
+
+    private Object readArray() {
         int count = 0;
-        OtherValue other = null;
-        while ((token = parser.nextToken()) != JsonToken.END_ARRAY) {
+        int maxListLength = 0;
+        boolean isNumeric = true;
+        String description = null;
+        for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
             if (!token.isNumeric()) {
-                other = new OtherValue("an array that contains " + DecimalNumbers.quoteText(parser.getString()));
-                parser.skipChildren();
-            } else if (count == RowBlock.MAX_DIMENSION) {
-                other = new OtherValue("an array with more than " + RowBlock.MAX_DIMENSION + " numbers");
-            } else {
+                description = "an array that contains " + DecimalNumbers.quoteText(parser.getString());
+                Object element = readValue();
+                isNumeric &= isNumeric(element);
+                count += element instanceof String && isNumeric ? 1 : 0;
+                maxListLength = Math.max(maxListLength, getMaxListLength(element));
+            } else if (description == null && count < RowBlock.MAX_DIMENSION) {
                 if (count == numbers.length) {
                     numbers = Arrays.copyOf(numbers, 2 * count);
                 }
                 numbers[count++] = parser.getDoubleValue();
+            } else if (count++ == RowBlock.MAX_DIMENSION && description == null) {
+                description = "an array with more than " + RowBlock.MAX_DIMENSION + " numbers";
             }
         }
-        return other == null ? Arrays.copyOf(numbers, count) : other;
+        return description == null
+                ? Arrays.copyOf(numbers, count)
+                : new OtherValue(description, isNumeric, Math.max(maxListLength, isNumeric ? count : 0));
+    }
+
+    /** Includes the lists that cannot be read, so that no other list is stored in their place. */
+    private static boolean isNumberList(Object value) {
+        return isNumeric(value) && getMaxListLength(value) > 0;
+    }
+
+    /** Some writers quote their numbers. Quoted integers are more often identifiers. */
+    private static boolean isNumeric(Object value) {
+        return switch (value) {
+            case String text -> text.contains(".") && !Double.isNaN(DecimalNumbers.parseNumber(text, '.'));
+            case OtherValue other -> other.isNumeric;
+            default -> true;
+        };
+    }
+
+    private static int getMaxListLength(Object value) {
+        return switch (value) {
+            case double[] vector -> vector.length;
+            case OtherValue other -> other.maxListLength;
+            default -> 0;
+        };
     }
 
     private static String describeValue(Object value) {

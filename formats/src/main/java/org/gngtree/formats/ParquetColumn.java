@@ -1,34 +1,34 @@
 package org.gngtree.formats;
 
+import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.LayerKind;
 import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.function.DoubleConsumer;
-import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor over the records of one Parquet column of scalars or lists. */
-final class ParquetColumn implements AutoCloseable {
-    private final ColumnReader reader;
-    private final ColumnSchema schema;
-    private int recordIndex;
-    private int recordCount;
-    private int @Nullable [] listOffsets;
-    private IntPredicate isNull = _ -> false;
-    private IntToDoubleFunction numbers = _ -> Double.NaN;
-    private byte @Nullable [][] binaries;
+/** A cursor over the records of one Parquet column of scalars or lists, in one row group. */
+final class ParquetColumn {
+    private static final Page EMPTY_PAGE = new Page.IntPage(new int[0], null, null, 0, 0);
 
-    ParquetColumn(ColumnReader reader) {
-        this.reader = reader;
-        schema = reader.getColumnSchema();
+    private final ColumnSchema schema;
+    private final int elementLevel;
+    private final ParquetPages pages;
+    private final boolean isUnsigned;
+    private Page page = EMPTY_PAGE;
+    private int valueIndex;
+
+    /** {@code elementLevel} is the definition level from which a list has an element, and 0 for a column of scalars. */
+    ParquetColumn(ColumnSchema schema, int elementLevel, ParquetPages pages) {
+        this.schema = schema;
+        this.elementLevel = elementLevel;
+        this.pages = pages;
+        isUnsigned = schema.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
     }
 
     /** Excludes decimals, dates and times, whose stored integers are not their values. */
@@ -49,102 +49,89 @@ final class ParquetColumn implements AutoCloseable {
                 };
     }
 
-    boolean fitsFloat32() {
+    static boolean fitsFloat32(ColumnSchema schema) {
         return schema.type() == PhysicalType.FLOAT || schema.logicalType() instanceof LogicalType.Float16Type;
     }
 
     String getName() {
-        return schema.fieldPath().topLevelName();
+        return ParquetSchema.getName(schema);
     }
 
-    /** Moves to the next record, or returns false at the end. */
-    boolean advanceRecord() {
-        if (++recordIndex < recordCount) {
-            return true;
-        }
-        if (!reader.nextBatch()) {
-            return false;
-        }
-        recordIndex = 0;
-        recordCount = reader.getRecordCount();
-        isNull = reader.getLeafValidity()::isNull;
-        for (int layer = 0; layer < reader.getLayerCount(); layer++) {
-            if (reader.getLayerKind(layer) == LayerKind.REPEATED) {
-                listOffsets = reader.getLayerOffsets(layer);
-            }
-        }
-        if (schema.type() == PhysicalType.BYTE_ARRAY || schema.logicalType() instanceof LogicalType.UuidType) {
-            binaries = reader.getBinaries();
-        } else {
-            numbers = getBatchNumbers();
-        }
-        return true;
-    }
-
-    /** Passes the record's numbers to {@code consumer}, and returns false if one is null. A null list is empty. */
-    boolean readNumbers(DoubleConsumer consumer) {
-        int[] offsets = listOffsets;
-        int end = offsets == null ? recordIndex + 1 : offsets[recordIndex + 1];
-        for (int index = offsets == null ? recordIndex : offsets[recordIndex]; index < end; index++) {
-            if (isNull.test(index)) {
+    /** Passes the next record's numbers to {@code consumer}, and returns false if one of them or their list is null. */
+    boolean readNumbers(DoubleConsumer consumer) throws IOException {
+        requireValue();
+        do {
+            if (!page.isNull(valueIndex)) {
+                consumer.accept(getNumber());
+            } else if (page.definitionLevels()[valueIndex] != elementLevel - 1) {
                 return false;
             }
-            consumer.accept(numbers.applyAsDouble(index));
-        }
+            valueIndex++;
+        } while (elementLevel > 0 && hasValue() && continuesRecord());
         return true;
     }
 
+    /** Returns the next record's label. Throws {@link java.nio.charset.CharacterCodingException} unless it is UTF-8. */
     @Nullable
-    String readLabel() throws CharacterCodingException {
-        if (isNull.test(recordIndex)) {
+    String readLabel() throws IOException {
+        requireValue();
+        int index = valueIndex++;
+        if (page.isNull(index)) {
             return null;
         }
-        if (binaries != null) {
-            ByteBuffer bytes = ByteBuffer.wrap(binaries[recordIndex]);
-            return schema.type() == PhysicalType.BYTE_ARRAY
-                    ? StandardCharsets.UTF_8.newDecoder().decode(bytes).toString()
-                    : new UUID(bytes.getLong(), bytes.getLong()).toString();
-        }
-        if (schema.type() == PhysicalType.INT32) {
-            return String.valueOf((long) numbers.applyAsDouble(recordIndex));
-        }
-        long value = reader.getLongs()[recordIndex];
-        return isUnsigned() ? Long.toUnsignedString(value) : Long.toString(value);
-    }
-
-    @Override
-    public void close() {
-        reader.close();
-    }
-
-    private boolean isUnsigned() {
-        return schema.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
-    }
-
-    private IntToDoubleFunction getBatchNumbers() {
-        boolean isUnsigned = isUnsigned();
-        return switch (schema.type()) {
-            case FLOAT -> {
-                float[] values = reader.getFloats();
-                yield index -> values[index];
-            }
-            case DOUBLE -> {
-                double[] values = reader.getDoubles();
-                yield index -> values[index];
-            }
-            case INT32 -> {
-                int[] values = reader.getInts();
-                yield index -> isUnsigned ? (double) Integer.toUnsignedLong(values[index]) : values[index];
-            }
-            case INT64 -> {
-                long[] values = reader.getLongs();
-                yield index -> isUnsigned ? ElementType.convertUnsigned(values[index]) : (double) values[index];
-            }
+        return switch (page) {
+            case Page.IntPage values ->
+                isUnsigned ? Integer.toUnsignedString(values.get(index)) : Integer.toString(values.get(index));
+            case Page.LongPage values ->
+                isUnsigned ? Long.toUnsignedString(values.get(index)) : Long.toString(values.get(index));
             default -> {
-                ByteBuffer values = ByteBuffer.wrap(reader.getBinaryValues()).order(ByteOrder.LITTLE_ENDIAN);
-                int[] offsets = reader.getBinaryOffsets();
-                yield index -> Float.float16ToFloat(values.getShort(offsets[index]));
+                ByteBuffer bytes = ByteBuffer.wrap(((Page.ByteArrayPage) page).get(index));
+                yield schema.type() == PhysicalType.BYTE_ARRAY
+                        ? StandardCharsets.UTF_8.newDecoder().decode(bytes).toString()
+                        : new UUID(bytes.getLong(), bytes.getLong()).toString();
             }
+        };
+    }
+
+    /** Checks that no value follows the last row of the row group, which would otherwise be omitted. */
+    void checkEnd(boolean isLastRow) throws IOException {
+        if (isLastRow && hasValue()) {
+            throw new IOException("column '" + getName() + "' has more rows than its row group");
+        }
+    }
+
+    private void requireValue() throws IOException {
+        if (!hasValue()) {
+            throw new IOException("column '" + getName() + "' has fewer rows than its row group");
+        }
+    }
+
+    private boolean hasValue() throws IOException {
+        while (valueIndex == page.size() && pages.hasPage()) {
+            page = EMPTY_PAGE;
+            valueIndex = 0;
+            page = pages.readPage();
+        }
+        return valueIndex < page.size();
+    }
+
+    private boolean continuesRecord() {
+        int[] levels = page.repetitionLevels();
+        return levels != null && levels[valueIndex] > 0;
+    }
+
+    private double getNumber() {
+        return switch (page) {
+            case Page.FloatPage values -> values.get(valueIndex);
+            case Page.DoublePage values -> values.get(valueIndex);
+            case Page.IntPage values ->
+                isUnsigned ? (double) Integer.toUnsignedLong(values.get(valueIndex)) : values.get(valueIndex);
+            case Page.LongPage values ->
+                isUnsigned ? ElementType.convertUnsigned(values.get(valueIndex)) : (double) values.get(valueIndex);
+            default ->
+                Float.float16ToFloat(ByteBuffer.wrap(((Page.ByteArrayPage) page).get(valueIndex))
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .getShort());
         };
     }
 }

@@ -2,22 +2,58 @@ package org.gngtree.formats;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
-import java.util.concurrent.locks.ReentrantLock;
+import org.apache.commons.io.IOUtils;
 import org.gngtree.formats.storage.InputFile;
 
-/** Serves Hardwood's range reads. */
+/** Serves Hardwood's reads of the footer, and a stream for each column. Not thread-safe. */
 final class ParquetInput implements dev.hardwood.InputFile {
-    private static final int PAGE_HEADER_RANGE_BYTES = 1024;
+    /** The parsed footer takes up to this multiple of its stored size. */
+    private static final int FOOTER_EXPANSION = 8;
 
+    private final DecoderLimit limit;
     private final String location;
     private final SeekableByteChannel channel;
-    private final ReentrantLock lock = new ReentrantLock();
+    private long footerBytes;
 
-    ParquetInput(InputFile input) throws IOException {
+    ParquetInput(InputFile input, DecoderLimit limit) throws IOException {
+        this.limit = limit;
         location = input.getLocation();
         channel = input.openChannel();
+    }
+
+    /** Returns the memory that the parsed footer takes. */
+    long getFooterBytes() {
+        return footerBytes;
+    }
+
+    /** Returns the bytes from {@code start} to the end of the file. Several streams can be read in turn. */
+    InputStream openStream(long start) {
+        return new InputStream() {
+            private long position = start;
+
+            @Override
+            public int read() throws IOException {
+                byte[] bytes = readNBytes(1);
+                return bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+            }
+
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                int byteCount = channel.position(position)
+                        .read(ByteBuffer.wrap(bytes, offset, Math.min(length, BinaryFile.MAX_READ_BYTES)));
+                position += Math.max(0, byteCount);
+                return byteCount;
+            }
+
+            @Override
+            public long skip(long byteCount) {
+                position += byteCount;
+                return byteCount;
+            }
+        };
     }
 
     @Override
@@ -25,25 +61,12 @@ final class ParquetInput implements dev.hardwood.InputFile {
 
     @Override
     public ByteBuffer readRange(long position, int byteCount) throws IOException {
-        // Hardwood 1.0.1 reads a page header with a range that can pass the end of a file with a short footer.
-        long requiredBytes = byteCount <= PAGE_HEADER_RANGE_BYTES ? 0 : byteCount;
-        if (position < 0 || byteCount < 0 || position + requiredBytes > channel.size()) {
+        if (position < 0 || byteCount < 0 || position + byteCount > channel.size()) {
             throw new EOFException("the range of " + byteCount + " bytes at " + position + " is outside the file");
         }
-
-        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(byteCount, channel.size() - position));
-        lock.lock();
-        try {
-            channel.position(position);
-            while (buffer.hasRemaining()) {
-                if (channel.read(buffer) < 0) {
-                    throw new EOFException("the file is truncated at " + channel.size() + " bytes");
-                }
-            }
-        } finally {
-            lock.unlock();
-        }
-        return buffer.flip();
+        footerBytes += (long) FOOTER_EXPANSION * byteCount;
+        limit.checkBytes(location, footerBytes);
+        return ByteBuffer.wrap(IOUtils.readFully(openStream(position), byteCount));
     }
 
     @Override

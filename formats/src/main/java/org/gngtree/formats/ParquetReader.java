@@ -1,55 +1,101 @@
 package org.gngtree.formats;
 
-import dev.hardwood.HardwoodContext;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonPointer;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /** Reads a Parquet file whose vector is a list column or a set of numeric columns. */
 final class ParquetReader extends RecordReader {
-    private static final int DECODER_THREAD_COUNT = 2;
-    private static final int BATCH_RECORD_COUNT = 512;
-    private static final int RANGE_BYTES = 4 << 20;
-    private static final JsonPointer INDEX_COLUMNS = JsonPointer.compile("/index_columns");
+    /** The columns share this size of read buffers, so that small pages do not each take a request. */
+    private static final int TOTAL_BUFFER_BYTES = 8 << 20;
+
+    private static final int MIN_COLUMN_BUFFER_BYTES = 32 << 10;
 
     /** Hardwood announces its SIMD support at level INFO. The field keeps the weakly held logger alive. */
     private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
 
     static {
         LIBRARY_LOGGER.setLevel(Level.WARNING);
-        // By default Hardwood fetches and prefetches ranges of 128 MiB, and only these properties change that.
-        System.setProperty("hardwood.internal.sequentialChunkSize", String.valueOf(RANGE_BYTES));
-        System.setProperty("hardwood.internal.maxCoalescedBytes", String.valueOf(RANGE_BYTES));
     }
 
-    private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
     private final ParquetInput input;
-    private final ReadOptions options;
+    private final ParquetDecoder decoder;
+    private final ParquetSchema schema;
+
+    /** The row groups that have rows. */
+    private final List<RowGroup> rowGroups;
+
+    /** Null for a file without rows, whose columns do not matter. */
+    private final @Nullable ColumnSelection selection;
+
     private final List<ParquetColumn> vectorColumns = new ArrayList<>();
     private @Nullable ParquetColumn labelColumn;
-    private @Nullable ParquetFileReader file;
+    private int nextGroupIndex;
+    private long remainingGroupRowCount;
 
-    private ParquetReader(ParquetInput input, ReadOptions options) {
+    private ParquetReader(ParquetInput input, ParquetDecoder decoder, ReadOptions options) throws IOException {
         super(input.name());
         this.input = input;
-        this.options = options;
+        this.decoder = decoder;
+        ParquetFileReader file;
+        try {
+            file = ParquetFileReader.open(input, decoder.getContext());
+        } catch (InvalidVectorFileException refusal) {
+            throw refusal;
+        } catch (IOException | RuntimeException exception) {
+            InvalidVectorFileException.rethrowSourceFailure(exception);
+
+            throw createRowError("cannot be read: the file is truncated or is not Parquet: " + exception.getMessage());
+        }
+        schema = new ParquetSchema(location, file.getFileSchema());
+        rowGroups = file.getFileMetaData().rowGroups().stream()
+                .filter(group -> group.numRows() > 0)
+                .toList();
+        selection = rowGroups.isEmpty() ? null : schema.selectColumns(file.getFileMetaData(), options);
+        if (selection != null) {
+            setColumns(selection);
+        }
     }
 
-    static RowReader open(InputFile input, ReadOptions options) throws IOException {
-        return new ParquetReader(new ParquetInput(input), options).readFirstRow();
+    static RowReader open(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
+        return readMetadata(new ParquetInput(input, limit), options, limit).readFirstRow();
+    }
+
+    /** Returns the memory that decoding the selected columns takes, judged by the largest row group of each. */
+    static long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
+        try (ParquetReader reader = readMetadata(new ParquetInput(input, limit), options, DecoderLimit.NONE)) {
+            try {
+                return reader.sampleColumns();
+            } catch (IOException | RuntimeException exception) {
+                throw reader.translateFailure(exception);
+            }
+        }
+    }
+
+    private static ParquetReader readMetadata(ParquetInput input, ReadOptions options, DecoderLimit limit)
+            throws IOException {
+        ParquetDecoder decoder = new ParquetDecoder(input.name(), limit);
+        try {
+            return new ParquetReader(input, decoder, options);
+        } catch (IOException | RuntimeException exception) {
+            try (decoder;
+                    input) {
+                throw exception;
+            }
+        }
     }
 
     @Override
@@ -59,61 +105,23 @@ final class ParquetReader extends RecordReader {
 
     @Override
     public boolean fitsFloat32() {
-        return vectorColumns.stream().allMatch(ParquetColumn::fitsFloat32);
+        return listVectorIndexes().stream().map(schema::getColumn).allMatch(ParquetColumn::fitsFloat32);
     }
 
     /** Some writers leave the total in the metadata at 0, so the row groups are added up. */
     @Override
-    public long countRows() throws IOException {
-        return getFile().getFileMetaData().rowGroups().stream()
-                .mapToLong(RowGroup::numRows)
-                .sum();
+    public long countRows() {
+        return rowGroups.stream().mapToLong(RowGroup::numRows).sum();
     }
 
     @Override
     boolean decodeRecord() throws IOException {
-        if (!skipRecord()) {
-            return false;
-        }
-        for (ParquetColumn column : vectorColumns) {
-            if (!column.readNumbers(this::addValue)) {
-                throw createRowError(
-                        "has null or NaN in column '" + column.getName() + "'; every value must be a finite number");
-            }
-        }
-        if (labelColumn != null) {
-            String label;
-            try {
-                label = labelColumn.readLabel();
-            } catch (CharacterCodingException exception) {
-                throw createRowError("has a label that is not valid UTF-8");
-            }
-            if (label == null) {
-                throw createRowError("has null in the label column '" + labelColumn.getName() + "'");
-            }
-            setLabel(label);
-        }
-        return true;
+        return readRecord(this::addValue);
     }
 
     @Override
     boolean skipRecord() throws IOException {
-        try {
-            if (file == null && countRows() > 0) {
-                openColumns(getFile());
-            }
-            boolean hasRecord = !vectorColumns.isEmpty() && (labelColumn == null || labelColumn.advanceRecord());
-            for (ParquetColumn column : vectorColumns) {
-                hasRecord &= column.advanceRecord();
-            }
-            return hasRecord;
-        } catch (RuntimeException exception) {
-            InvalidVectorFileException.rethrowSourceFailure(exception);
-
-            throw createRowError(
-                    "cannot be read: its row group is damaged, or its codec is not Snappy, Zstandard, gzip, LZ4 or Brotli: "
-                            + exception.getMessage());
-        }
+        return readRecord(_ -> {});
     }
 
     @Override
@@ -123,93 +131,113 @@ final class ParquetReader extends RecordReader {
 
     @Override
     public void close() throws IOException {
-        try (context;
-                input) {
-            vectorColumns.forEach(ParquetColumn::close);
-            if (labelColumn != null) {
-                labelColumn.close();
-            }
-            if (file != null) {
-                file.close();
-            }
+        try (decoder) {
+            input.close();
         }
     }
 
-    private ParquetFileReader getFile() throws IOException {
-        if (file == null) {
-            try {
-                file = ParquetFileReader.open(input, context);
-            } catch (IOException | RuntimeException exception) {
-                InvalidVectorFileException.rethrowSourceFailure(exception);
-
-                throw createRowError(
-                        "cannot be read: the file is truncated or is not Parquet: " + exception.getMessage());
+    private boolean readRecord(DoubleConsumer consumer) throws IOException {
+        if (remainingGroupRowCount == 0 && nextGroupIndex == rowGroups.size()) {
+            return false;
+        }
+        try {
+            if (remainingGroupRowCount == 0) {
+                openRowGroup(rowGroups.get(nextGroupIndex++));
             }
-        }
-        return file;
-    }
-
-    private void openColumns(ParquetFileReader parquet) throws InvalidVectorFileException {
-        // Hardwood 1.0.1 fails on the page header of an empty row group, and reads the groups that this list holds.
-        parquet.getFileMetaData().rowGroups().removeIf(group -> group.numRows() == 0);
-        List<ColumnSchema> schemas = parquet.getFileSchema().getColumns();
-        List<String> names = schemas.stream()
-                .map(schema -> schema.fieldPath().toString().replaceFirst("\\.(list\\.\\w+|bag\\.\\w+|array)$", ""))
-                .toList();
-        ColumnSelection selection = ColumnSelection.selectColumns(
-                location,
-                names,
-                index -> schemas.get(index).maxRepetitionLevel() == 1 && ParquetColumn.isNumeric(schemas.get(index)),
-                options);
-        setColumns(selection);
-        checkPandasIndex(parquet, selection);
-        for (int index : selection.vectorIndexes()) {
-            if (schemas.get(index).maxRepetitionLevel() > 1 || !ParquetColumn.isNumeric(schemas.get(index))) {
-                throw new InvalidVectorFileException(
-                        location,
-                        "column '" + names.get(index) + "' must hold floats, integers or lists of them; "
-                                + ColumnSelection.ADVICE);
-            }
-            vectorColumns.add(openColumn(parquet, index));
-        }
-        if (vectorColumns.isEmpty()) {
-            RowReader.checkDimension(location, 0);
-        }
-        int labelIndex = selection.labelIndex();
-        if (labelIndex >= 0) {
-            if (!ParquetColumn.isLabel(schemas.get(labelIndex))) {
-                throw new InvalidVectorFileException(
-                        location,
-                        "the label column '" + names.get(labelIndex) + "' must hold strings, integers or UUIDs");
-            }
-            labelColumn = openColumn(parquet, labelIndex);
-        }
-    }
-
-    /** pandas stores a named index as an ordinary column, and lists it in the file's metadata. */
-    private void checkPandasIndex(ParquetFileReader parquet, ColumnSelection selection)
-            throws InvalidVectorFileException {
-        String metadata = parquet.getFileMetaData().keyValueMetadata().get("pandas");
-        if (metadata == null || !selection.isAllScalars()) {
-            return;
-        }
-        try (JsonParser parser = new JsonFactory().createParser(ObjectReadContext.empty(), metadata)) {
-            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                if (token == JsonToken.VALUE_STRING
-                        && INDEX_COLUMNS.equals(
-                                parser.streamReadContext().pathAsPointer().head())
-                        && selection.vectorNames().contains(parser.getString())) {
-                    throw new InvalidVectorFileException(
-                            location,
-                            "column '" + parser.getString() + "' is the index of a pandas DataFrame; "
-                                    + ColumnSelection.ADVICE);
+            boolean isLast = --remainingGroupRowCount == 0;
+            for (ParquetColumn column : vectorColumns) {
+                if (!column.readNumbers(consumer)) {
+                    throw createRowError("has null or NaN in column '" + column.getName()
+                            + "'; every value must be a finite number");
                 }
+                column.checkEnd(isLast);
             }
+            if (labelColumn != null) {
+                String label = labelColumn.readLabel();
+                if (label == null) {
+                    throw createRowError("has null in the label column '" + labelColumn.getName() + "'");
+                }
+                labelColumn.checkEnd(isLast);
+                setLabel(label);
+            }
+            return true;
+        } catch (CharacterCodingException exception) {
+            throw createRowError("has a label that is not valid UTF-8");
+        } catch (IOException | RuntimeException exception) {
+            throw translateFailure(exception);
         }
     }
 
-    private static ParquetColumn openColumn(ParquetFileReader parquet, int index) {
+    private void openRowGroup(RowGroup group) throws IOException {
+        vectorColumns.clear();
+        labelColumn = null;
+        decoder.releasePages();
+        decoder.addBytes(input.getFooterBytes(), 0);
+        for (int index : listVectorIndexes()) {
+            vectorColumns.add(openColumn(group, index));
+        }
+        if (selection != null && selection.labelIndex() >= 0) {
+            labelColumn = openColumn(group, selection.labelIndex());
+        }
+        remainingGroupRowCount = group.numRows();
+    }
+
+    private ParquetColumn openColumn(RowGroup group, int index) throws IOException {
+        ColumnChunk chunk = group.columns().get(index);
         return new ParquetColumn(
-                parquet.buildColumnReader(index).batchSize(BATCH_RECORD_COUNT).build());
+                schema.getColumn(index),
+                schema.getElementLevel(index),
+                new ParquetPages(input, decoder, schema.getColumn(index), chunk, getBufferBytes(chunk)));
+    }
+
+    private long sampleColumns() throws IOException {
+        List<Integer> indexes = new ArrayList<>(listVectorIndexes());
+        if (selection != null && selection.labelIndex() >= 0) {
+            indexes.add(selection.labelIndex());
+        }
+        for (int index : indexes) {
+            ColumnChunk largest = rowGroups.stream()
+                    .map(group -> group.columns().get(index))
+                    .max(Comparator.comparingLong(chunk -> getDecodedSize(chunk.metaData())))
+                    .orElseThrow();
+            new ParquetPages(input, decoder, schema.getColumn(index), largest, ParquetPages.MIN_BUFFER_BYTES)
+                    .samplePages();
+            decoder.addBytes(getBufferBytes(largest), 0);
+        }
+        return input.getFooterBytes() + decoder.getBytes();
+    }
+
+    private static long getDecodedSize(ColumnMetaData chunk) {
+        return chunk.totalUncompressedSize() + chunk.numValues() * Long.BYTES;
+    }
+
+    private int getBufferBytes(ColumnChunk chunk) {
+        int share = Math.max(
+                MIN_COLUMN_BUFFER_BYTES, TOTAL_BUFFER_BYTES / (getColumnNames().size() + 1));
+        return Math.clamp(chunk.metaData().totalCompressedSize(), ParquetPages.MIN_BUFFER_BYTES, share);
+    }
+
+    private List<Integer> listVectorIndexes() {
+        return selection == null
+                ? List.of()
+                : Arrays.stream(selection.vectorIndexes()).boxed().toList();
+    }
+
+    private IOException translateFailure(Exception exception) throws IOException {
+        if (exception instanceof InvalidVectorFileException || exception instanceof InterruptedIOException) {
+            return (IOException) exception;
+        }
+        InvalidVectorFileException.rethrowSourceFailure(exception);
+
+        Throwable cause = exception;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return cause instanceof UnsupportedOperationException
+                ? new InvalidVectorFileException(
+                        location,
+                        "uses a Parquet feature that is not supported: " + cause.getMessage()
+                                + "; rewrite it with Snappy, Zstandard, gzip, LZ4 or Brotli and the default encodings")
+                : createRowError("cannot be read: its row group is damaged: " + exception.getMessage());
     }
 }

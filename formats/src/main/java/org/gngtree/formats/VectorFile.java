@@ -13,9 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the columns that form the vector, if they are known and named
  */
 public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
+    /**
+     * Returns the memory that reading {@code input} takes beside the rows and fixed buffers, and refuses the file if that
+     * exceeds {@code limit}. Reads only metadata.
+     */
+    public static long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit)
+            throws IOException {
+        long byteCount = VectorFormat.requireFormat(input.getLocation()).estimateDecoderBytes(input, options, limit);
+        limit.checkBytes(input.getLocation(), byteCount);
+        return byteCount;
+    }
+
     /** Checks the header, the size and the first rows of a file, and counts the rows of a text file. */
     public static VectorFile inspectFile(InputFile input, ReadOptions options) throws IOException {
-        try (RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options)) {
+        try (RowReader reader =
+                VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
             checkFirstRows(input.getLocation(), reader, options);
             return new VectorFile(input, options, reader.getDimension(), reader.countRows(), reader.getColumnNames());
         }
@@ -83,12 +95,21 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
 
     /** Opens the file at row 0. */
     public RowCursor openCursor() throws IOException {
-        return openCursor(new LargeIntegers());
+        return openCursor(DecoderLimit.HEAP);
+    }
+
+    /** Opens the file at row 0. The cursor refuses a page or a chunk that would exceed {@code limit}. */
+    public RowCursor openCursor(DecoderLimit limit) throws IOException {
+        return openCursor(new LargeIntegers(), limit);
     }
 
     /** Opens the file at row 0, and checks its rounding against the {@code largeIntegers} of earlier files too. */
     public RowCursor openCursor(LargeIntegers largeIntegers) throws IOException {
-        RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options);
+        return openCursor(largeIntegers, DecoderLimit.HEAP);
+    }
+
+    private RowCursor openCursor(LargeIntegers largeIntegers, DecoderLimit limit) throws IOException {
+        RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options, limit);
         if (reader.getDimension() != dimension) {
             reader.close();
             throw new InvalidVectorFileException(

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
@@ -21,6 +22,10 @@ import org.gngtree.formats.storage.LocalFile;
  */
 public final class VectorFiles implements RowSource {
     private static final int MAX_INSPECTION_THREAD_COUNT = 8;
+
+    /** The decoders of the files that are inspected at the same time share a quarter of the heap. */
+    private static final int MAX_INSPECTION_MEBIBYTES =
+            Math.clamp((DecoderLimit.HEAP.maxBytes() / 4) >> 20, 1, 1 << 20);
 
     private final List<VectorFile> files;
 
@@ -172,7 +177,8 @@ public final class VectorFiles implements RowSource {
 
     /** Returns no names for a file that needs other options, such as one that was removed from the dataset. */
     private static List<String> readColumnNames(InputFile input, ReadOptions options) throws IOException {
-        try (RowReader reader = VectorFormat.requireFormat(input.getLocation()).openReader(input, options)) {
+        try (RowReader reader =
+                VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
             return reader.getColumnNames();
         } catch (InvalidVectorFileException _) {
             return List.of();
@@ -190,11 +196,14 @@ public final class VectorFiles implements RowSource {
     /** Also omits a file that has only the header of one of {@code otherInputs}. */
     public static List<VectorFile> inspectFiles(
             List<InputFile> inputs, ReadOptions options, List<InputFile> otherInputs) throws IOException {
+        Semaphore mebibytes = new Semaphore(MAX_INSPECTION_MEBIBYTES, /* fair= */ true);
         try {
             List<VectorFile> files = inputs.stream()
                     .gather(Gatherers.<InputFile, VectorFile>mapConcurrent(MAX_INSPECTION_THREAD_COUNT, input -> {
                         try {
-                            return VectorFile.inspectFile(input, options);
+                            return inputs.size() == 1
+                                    ? VectorFile.inspectFile(input, options)
+                                    : inspectWithinBudget(input, options, mebibytes);
                         } catch (IOException exception) {
                             throw new UncheckedIOException(exception);
                         }
@@ -203,6 +212,19 @@ public final class VectorFiles implements RowSource {
             return omitEmptyFiles(files, options, otherInputs);
         } catch (UncheckedIOException exception) {
             throw Objects.requireNonNull(exception.getCause());
+        }
+    }
+
+    /** A file that exceeds the budget is inspected alone. */
+    private static VectorFile inspectWithinBudget(InputFile input, ReadOptions options, Semaphore mebibytes)
+            throws IOException {
+        int permitCount = Math.clamp(
+                VectorFile.estimateDecoderBytes(input, options, DecoderLimit.HEAP) >> 20, 0, MAX_INSPECTION_MEBIBYTES);
+        mebibytes.acquireUninterruptibly(permitCount);
+        try {
+            return VectorFile.inspectFile(input, options);
+        } finally {
+            mebibytes.release(permitCount);
         }
     }
 }

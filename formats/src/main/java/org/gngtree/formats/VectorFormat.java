@@ -53,7 +53,7 @@ public enum VectorFormat {
         return this != NPZ && this != PARQUET && this != CSV && this != JSON_LINES;
     }
 
-    RowReader openReader(InputFile input, ReadOptions options) throws IOException {
+    RowReader openReader(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
         return switch (this) {
             case FBIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.FLOAT32));
             case U8BIN -> openMatrix(input, options, file -> FbinFormat.parseLayout(file, ElementType.UINT8));
@@ -62,10 +62,19 @@ public enum VectorFormat {
             case BVECS -> openMatrix(input, options, file -> FvecsFormat.parseLayout(file, ElementType.UINT8));
             case NPY -> openMatrix(input, options, NpyHeader::parseLayout);
             case NPZ -> NpzReader.open(input, options);
-            case HDF5 -> Hdf5Reader.open(input, options);
-            case PARQUET -> ParquetReader.open(input, options);
+            case HDF5 -> Hdf5Reader.open(input, options, limit);
+            case PARQUET -> ParquetReader.open(input, options, limit);
             case CSV -> CsvReader.open(input, options);
             case JSON_LINES -> JsonLinesReader.open(input, options);
+        };
+    }
+
+    /** The readers of the other formats have buffers of a fixed size. */
+    long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit) throws IOException {
+        return switch (this) {
+            case HDF5 -> Hdf5Reader.estimateDecoderBytes(input, options, limit);
+            case PARQUET -> ParquetReader.estimateDecoderBytes(input, options, limit);
+            default -> 0;
         };
     }
 

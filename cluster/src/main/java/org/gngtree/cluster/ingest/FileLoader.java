@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ChunkLabels;
@@ -29,6 +32,7 @@ import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.formats.DecoderLimit;
 import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
@@ -68,10 +72,11 @@ public final class FileLoader {
         this.sources = sources;
         this.chunkWriter = chunkWriter;
         this.labelStore = labelStore;
-        // Limits the open files, whose decoders have buffers of unknown size, and the threads that parse them.
+        // Limits the open files and the threads that parse them.
         Semaphore permits = new Semaphore(node.getTaskSlotCount(), true);
 
         node.rpc().registerHandler(LOAD, task -> Tasks.runWithPermit(permits, () -> runTask(task)));
+        WorkerLossLimit.registerProbe(node);
     }
 
     /** Has the workers store the chunks that the import lacks. Runs on the node that receives the request. */
@@ -95,14 +100,24 @@ public final class FileLoader {
         }
         ReadOptions options = createReadOptions(request, findColumnOrder(catalog, openImport));
         List<Task> tasks = createTasks(clientRequest, catalog.revision(), openImport, request, options);
-        new TaskDispatcher<Boolean>(
-                        node,
-                        /* allowsStealing= */ true,
-                        (worker, index) -> ChunkWorkers.callWithSubstitute(node, worker, LOAD, tasks.get(index)),
-                        (_, _) -> {})
-                .runTasks(
-                        IntStream.range(0, tasks.size()).boxed().toList(),
-                        () -> node.getCatalog().requireOpenImport(openImport.id()));
+        Map<Integer, WorkerLossLimit> limits = new ConcurrentHashMap<>();
+        Function<Integer, WorkerLossLimit> createLimit =
+                index -> new WorkerLossLimit(node, tasks.get(index).file().location(), tasks.size() == 1);
+        try {
+            new TaskDispatcher<Boolean>(
+                            node,
+                            /* allowsStealing= */ true,
+                            (worker, index) -> limits.computeIfAbsent(index, createLimit)
+                                    .callWorker(worker, LOAD, tasks.get(index)),
+                            (index, _) -> limits.remove(index))
+                    .runTasks(
+                            IntStream.range(0, tasks.size()).boxed().toList(),
+                            () -> node.getCatalog().requireOpenImport(openImport.id()));
+        } catch (ApiException error) {
+            // The dispatcher reports the last failure, which can be a retryable one of a concurrent attempt.
+            limits.values().forEach(WorkerLossLimit::checkNotRefused);
+            throw error;
+        }
     }
 
     private static void checkFiles(Import openImport, LoadRequest request) {
@@ -187,8 +202,11 @@ public final class FileLoader {
                 .dimension();
         LoadRequest.SourceFile file = task.file();
         InputFile input = sources.describeFile(file.location(), file.revision(), task.s3Access());
-        try (VectorFile.RowCursor cursor = sources.runRead(
-                new VectorFile(input, task.options(), dimension, file.rowCount(), List.of())::openCursor)) {
+        DecoderLimit limit = createDecoderLimit();
+        long decoderBytes = sources.runRead(() -> VectorFile.estimateDecoderBytes(input, task.options(), limit));
+        VectorFile vectorFile = new VectorFile(input, task.options(), dimension, file.rowCount(), List.of());
+        try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
+                VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
             for (int index : task.chunkIndexes()) {
                 Import openImport = node.getCatalog().requireOpenImport(task.importId());
                 if (!openImport.chunks().containsKey(index)) {
@@ -199,6 +217,14 @@ public final class FileLoader {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    private DecoderLimit createDecoderLimit() {
+        long maxBytes = node.memory().getLimitBytes(MemoryPool.DECODERS);
+        return new DecoderLimit(
+                maxBytes,
+                "the heap of " + node.getName() + " allows " + (maxBytes >> 20)
+                        + " MiB; import it without --on-workers, give the workers larger heaps");
     }
 
     private void loadChunk(Task task, VectorFile.RowCursor cursor, int index, int dimension) {

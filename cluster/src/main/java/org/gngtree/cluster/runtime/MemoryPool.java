@@ -17,6 +17,8 @@ public enum MemoryPool {
     UPLOADS(1.0 / 3, 64),
     /** Uploaded chunks and labels, on the worker that writes them to its disk. */
     UPLOAD_WRITES(1.0 / 8, 40),
+    /** The Parquet pages and HDF5 chunks of the files that a worker has open. A file that exceeds the limit is refused. */
+    DECODERS(1.0 / 3, 8),
     /** Chunks that a worker reads from a file or generates. */
     IMPORTS(1.0 / 8, 32),
     /** Running build tasks. Its whole limit is guaranteed, and determines the number of task slots. */

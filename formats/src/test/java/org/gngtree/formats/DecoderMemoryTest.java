@@ -1,0 +1,70 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The memory of a decoder is known from the file's metadata, and a limit is enforced before it is allocated. */
+class DecoderMemoryTest {
+    /** The large page has 64 MiB of values, of each kind of level and of decompressed bytes. An HDF5 chunk has 1,680 bytes. */
+    @ParameterizedTest
+    @CsvSource({
+        "large-page.parquet, 268435456, 280000000",
+        "lists.parquet, 5000, 50000",
+        "chunked-gzip.hdf5, 6720, 6720",
+        "contiguous.hdf5, 0, 0",
+        "int32.npy, 0, 0"
+    })
+    void estimatesTheLargestPagesAndChunks(String name, long minBytes, long maxBytes) throws IOException {
+        assertThat(VectorFile.estimateDecoderBytes(describeFile(name), ReadOptions.DEFAULT, DecoderLimit.NONE))
+                .isBetween(minBytes, maxBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"large-page.parquet, 100000000", "lists.parquet, 1000", "chunked-gzip.hdf5, 6000"})
+    void estimateAndCursorRefuseWhatExceedsTheLimit(String name, long maxBytes) throws IOException {
+        DecoderLimit limit = new DecoderLimit(maxBytes, "the test allows less");
+        VectorFile file = VectorFile.inspectFile(describeFile(name), ReadOptions.DEFAULT);
+
+        assertThatThrownBy(() -> VectorFile.estimateDecoderBytes(file.input(), file.options(), limit))
+                .hasMessageContainingAll(name, "MiB of memory", "the test allows less");
+        assertThatThrownBy(() -> {
+                    try (VectorFile.RowCursor cursor = file.openCursor(limit)) {
+                        cursor.readRows(file.rowCount() - 1, 1, new float[file.dimension()], 0);
+                    }
+                })
+                .isInstanceOf(InvalidVectorFileException.class)
+                .hasMessageContaining("the test allows less");
+    }
+
+    /** The invalid last row shows whether the whole chunk was read first. */
+    @Test
+    void overlongLabelIsRefusedBeforeItsChunkIsComplete(@TempDir Path directory) throws IOException {
+        String line = "{\"text\": \"too long\", \"vector\": [0.5]}\n";
+        Path path = Files.writeString(
+                directory.resolve("a.jsonl"), String.join("", Collections.nCopies(2000, line)) + "{}");
+        VectorFile file = VectorFile.inspectFile(LocalFile.describeFile(path), SampleRows.selectLabels("text"));
+
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            assertThatThrownBy(() -> FileChunks.planChunks(List.of(file.rowCount()), 4000)
+                            .getFirst()
+                            .readChunk(cursor, 0, 4))
+                    .hasMessageContaining("row 0 has a label of 8 bytes");
+        }
+    }
+
+    private static InputFile describeFile(String name) throws IOException {
+        return LocalFile.describeFile(SampleRows.getResource(name));
+    }
+}
