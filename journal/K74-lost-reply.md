@@ -12,6 +12,7 @@ counts from the last confirmation, and then the call is retried. Python has no c
 **Options.** The JDK's client hides 102 responses from its caller. Whitespace in the body would commit the status before an
 error is known. Repeating the request periodically would restart a verification or a scan for ever.
 
-**Cost.** A lost reply is noticed after 2 minutes.
+**Cost.** A lost reply is noticed after 2 minutes. A reply that a proxy holds for longer than that, after the node has
+finished, is the same to the client as a lost one, and is retried too.
 
 **Tests.** `WriteRequestTest.repeatsALongCallThatTheNodeNoLongerServes`, `RequestContextTest.probeReportsWhetherARequestIsBeingServed`.
