@@ -12,8 +12,10 @@ import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 
 /** The disk of a worker fails while its process keeps sending heartbeats. Its replica must be recreated elsewhere. */
@@ -23,6 +25,7 @@ class FailedDiskTest {
 
     private final Set<String> failingMethods = new HashSet<>();
     private String failedWorker = "";
+    private boolean hangsInsteadOfFailing;
     private final ScriptedCluster scripted =
             new ScriptedCluster((descriptor, settings, runtime, log) -> NodeFactory.PRODUCTION.startNode(
                     descriptor,
@@ -59,6 +62,44 @@ class FailedDiskTest {
         checkDamagedReplicaIsReplaced(List.of("syncContents"));
     }
 
+    /** A copy that is fetched again is written without an error, so only a read shows that it is useless. */
+    @Test
+    void replacesAReplicaOnADiskThatFailsOnlyReads() {
+        scripted.runScenario(() -> {
+            importChunk();
+            failingMethods.add("readFully");
+            checkReplicaIsReplaced();
+        });
+    }
+
+    @Test
+    void replacesAReplicaOnADiskThatHangsOnlyOnReads() {
+        scripted.runScenario(() -> {
+            importChunk();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            checkReplicaIsReplaced();
+        });
+    }
+
+    @Test
+    void deletesTemporaryFilesOnceTheDiskIsWritableAgain() {
+        scripted.runScenario(() -> {
+            SimulatedDisk disk = importChunk().getMachine().getDisk();
+            failingMethods.add("deleteFile");
+            scripted.convergence.waitUntilResolved(
+                    "deletion-fails",
+                    () -> disk.getFiles().keySet().stream()
+                                            .filter(name -> name.startsWith("tmp-"))
+                                            .count()
+                                    > 1
+                            ? null
+                            : "no file remains");
+            failingMethods.clear();
+            scripted.convergence.awaitStorage();
+        });
+    }
+
     private void checkDamagedReplicaIsReplaced(List<String> methods) {
         scripted.runScenario(() -> {
             SimulatedNode holder = importChunk();
@@ -93,11 +134,22 @@ class FailedDiskTest {
     private <T> T injectFailures(String nodeName, Class<T> type, T target) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    if (nodeName.equals(failedWorker) && failingMethods.contains(method.getName())) {
-                        throw new IOException("Input/output error");
+                    while (nodeName.equals(failedWorker) && failingMethods.contains(method.getName())) {
+                        if (!hangsInsteadOfFailing) {
+                            throw new IOException("Input/output error");
+                        }
+                        scripted.cluster
+                                .getNode(nodeName)
+                                .getMachine()
+                                .getProcess()
+                                .startTimer(Duration.ofSeconds(1))
+                                .join();
                     }
                     try {
                         Object result = method.invoke(target, arguments);
+                        if (method.getReturnType() == ByteSource.class) {
+                            return injectFailures(nodeName, ByteSource.class, (ByteSource) result);
+                        }
                         return method.getReturnType() == Disk.WritableFile.class
                                 ? injectFailures(nodeName, Disk.WritableFile.class, (Disk.WritableFile) result)
                                 : result;

@@ -123,6 +123,25 @@ class LostChunkTest {
         });
     }
 
+    /** The damage is unknown until the drain has the input checked. No query is sent before, because it might find it. */
+    @Test
+    void drainingBuilderAnswersAlthoughTheDamageWasUnknown() {
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            int shardIndex = findShardOfFirstChunk();
+            SimulatedNode builder = getBuilder(shardIndex);
+            Runnable removeDelay = cluster.getNetwork().delayCalls(_ -> true, "repair.restore", Duration.ofSeconds(30));
+            corruptReplicas(scripted.findFirstChunk());
+            startDrain(builder);
+            scripted.convergence.waitUntilResolved(
+                    "loss-is-detected", () -> getClusterStatus().unavailableBlobCount() == 0 ? "it is unknown" : null);
+
+            scenario.requireAnswer(cluster.getNode("coordinator-0"), scripted.queries.createFullRadiusQuery());
+            removeDelay.run();
+            scripted.convergence.awaitDrain(builder.getName());
+            assertInputIsRestored();
+        });
+    }
+
     @ParameterizedTest(name = "the loss is known: {0}")
     @ValueSource(booleans = {false, true})
     void removedBuilderReturnsItsRows(boolean isLossKnown) {

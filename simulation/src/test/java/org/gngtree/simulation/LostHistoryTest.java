@@ -373,7 +373,8 @@ class LostHistoryTest {
     }
 
     private static boolean replaceChunk(Machine machine, Chunk chunk) {
-        BlobStore store = new BlobStore(machine.getDisk().openFor(machine.getProcess()), machine.getProcess(), 0);
+        BlobStore store = new BlobStore(
+                machine.getName(), machine.getDisk().openFor(machine.getProcess()), machine.getProcess(), 0);
         try (TemporaryFile file = store.createTemporaryFile(0)) {
             file.commitAs(file.writeContents(Scheduler.WorkClass.DISK, output -> {
                 ChunkFile.write(output, chunk.blobName(), 4, new float[chunk.rowCount() * 4]);

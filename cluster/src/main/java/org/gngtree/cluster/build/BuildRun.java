@@ -56,8 +56,8 @@ final class BuildRun {
         this.grower =
                 new UpperTreeGrower(services.levelTrainer, services.checkpoints, leadership, workspace, job, progress);
         this.shards = new FinishedShards(node, services.replicator);
-        this.publisher = new VersionPublisher(
-                node, services.store, services.replicator, services.versionLoader, leadership, job.key(), shards);
+        this.publisher =
+                new VersionPublisher(node, services.replicator, services.versionLoader, leadership, job.key(), shards);
     }
 
     void advanceToCommit() {

@@ -17,7 +17,7 @@ import org.gngtree.cluster.storage.ManifestCache;
 /** The build components of a node. Every node has them: workers serve their requests, and the leader sends them. */
 public final class BuildServices {
     final NodeContext node;
-    final BlobStore store;
+
     final BlobReplicator replicator;
     final ManifestCache manifests;
     final VersionLoader versionLoader;
@@ -41,14 +41,14 @@ public final class BuildServices {
         this.recorder = recorder;
         this.profiler = profiler;
         this.node = node;
-        this.store = store;
+
         this.replicator = replicator;
         this.manifests = manifests;
         this.versionLoader = versionLoader;
         workspaces = new Workspaces(node, store);
         shuffle = new Shuffle(node, store, workspaces, recorder);
         levelTrainer = new LevelTrainer(node, workspaces, shuffle, recorder);
-        checkpoints = new CheckpointStore(node.scheduler(), store, transfer, replicator);
+        checkpoints = new CheckpointStore(node.scheduler(), transfer, replicator);
         shardBuilder = new ShardBuilder(node, workspaces, store, replicator, shuffle, recorder, versionLoader);
     }
 

@@ -37,10 +37,7 @@ public final class ShardRebuilder {
     public void rebuildLostShards() {
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
-        List<Blob> lostShards = catalog.blobs().values().stream()
-                .filter(blob -> (BlobKind.INDEX.matchesName(blob.name()) || BlobKind.SHARD.matchesName(blob.name()))
-                        && health.findRebuildTarget(blob).isPresent())
-                .toList();
+        List<Blob> lostShards = health.listLostShards();
         services.node
                 .tasks()
                 .mapParallel(

@@ -27,6 +27,8 @@ import org.pcollections.TreePMap;
  * @param blobs the files of open imports, datasets and retained versions, by name
  * @param idempotentResults the result of each request that had an idempotency key or was refused
  * @param tombstones the deleted datasets, by name
+ * @param minReplicaCount the replica count below which no drain or removal takes the cluster: the one that it began with, or the
+ *     highest with which a file was added since. Null until {@link MemberCommands.InitializeReplicaCount}
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
  */
@@ -42,8 +44,11 @@ public record Catalog(
         SortedMap<String, Blob> blobs,
         SortedMap<String, IdempotentResult> idempotentResults,
         SortedMap<String, Dataset.Tombstone> tombstones,
+        @Nullable Integer minReplicaCount,
         @Nullable RequireRecovery requiredRecovery,
         @Nullable BeginEpoch epochStart) {
+
+    public static final int MAX_REPLICA_COUNT = 3;
 
     static final int MAX_LEADER_COUNT = 1024;
 
@@ -59,6 +64,7 @@ public record Catalog(
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
+            null,
             null,
             null);
 
@@ -109,6 +115,14 @@ public record Catalog(
     /** Returns the number above which new version numbers and file ids lie. */
     long computeNumberFloor() {
         return epochStart == null ? 0 : epochStart.computeNumberFloor();
+    }
+
+    /** Returns the workers that are not draining, in name order. */
+    public List<String> listAcceptingWorkers() {
+        return members.values().stream()
+                .filter(Member::acceptsData)
+                .map(member -> member.descriptor().name())
+                .toList();
     }
 
     public Dataset requireDataset(String name) {

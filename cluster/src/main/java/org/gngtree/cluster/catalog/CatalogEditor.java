@@ -22,6 +22,7 @@ public final class CatalogEditor {
     private TreePMap<String, Blob> blobs;
     private TreePMap<String, Catalog.IdempotentResult> idempotentResults;
     private TreePMap<String, Dataset.Tombstone> tombstones;
+    private @Nullable Integer minReplicaCount;
     private @Nullable RequireRecovery requiredRecovery;
     private @Nullable BeginEpoch epochStart;
     private RequestCommands.@Nullable ApplyRequest request;
@@ -37,6 +38,7 @@ public final class CatalogEditor {
         blobs = TreePMap.fromSortedMap(base.blobs());
         idempotentResults = TreePMap.fromSortedMap(base.idempotentResults());
         tombstones = TreePMap.fromSortedMap(base.tombstones());
+        minReplicaCount = base.minReplicaCount();
         requiredRecovery = base.requiredRecovery();
         epochStart = base.epochStart();
     }
@@ -59,8 +61,13 @@ public final class CatalogEditor {
                 blobs,
                 idempotentResults,
                 tombstones,
+                minReplicaCount,
                 requiredRecovery,
                 epochStart);
+    }
+
+    void setMinReplicaCount(int count) {
+        minReplicaCount = count;
     }
 
     void setRequiredRecovery(RequireRecovery recovery) {
@@ -211,11 +218,17 @@ public final class CatalogEditor {
         dataset.versions().forEach(this::removeVersionBlobs);
     }
 
-    /** Stores {@code blob} without the replicas on nodes that are not members. */
+    /** Stores {@code blob} without the replicas on nodes that are not members. A new one may raise {@link Catalog#minReplicaCount}. */
     void putBlob(Blob blob) {
         Blob previous = blobs.get(blob.name());
         List<String> replicas =
                 blob.replicas().stream().filter(members::containsKey).toList();
+        if (previous == null && minReplicaCount != null) {
+            long acceptedCount = replicas.stream()
+                    .filter(name -> base.requireMember(name).acceptsData())
+                    .count();
+            minReplicaCount = Math.clamp(acceptedCount, minReplicaCount, Catalog.MAX_REPLICA_COUNT);
+        }
         long placementRevision = previous != null && previous.replicas().containsAll(replicas)
                 ? previous.placementRevision()
                 : base.revision() + 1;

@@ -1,9 +1,11 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that change nodes and replica placement. */
 public final class MemberCommands {
@@ -26,8 +28,32 @@ public final class MemberCommands {
         }
     }
 
-    /** Starts or stops draining a worker. At least {@code minWorkerCount} workers must remain to accept data. The key stops a delayed duplicate from undoing a later change. */
-    public record SetDraining(String key, String worker, boolean draining, int minWorkerCount) implements Command {
+    /** Sets {@link Catalog#minReplicaCount} unless it has a value. */
+    public record InitializeReplicaCount(int count) implements Command {
+        @Override
+        public long applyTo(CatalogEditor editor) {
+            editor.setMinReplicaCount(
+                    Objects.requireNonNullElse(editor.getBase().minReplicaCount(), count));
+            return 0;
+        }
+    }
+
+    /**
+     * Starts or stops draining a worker. At least {@code minWorkerCount} workers, and {@link Catalog#minReplicaCount}, must remain to
+     * accept data. The key stops a delayed duplicate from undoing a later change.
+     *
+     * @param downWorkers those that do not count as remaining; null up to catalog format 4
+     */
+    public record SetDraining(
+            String key,
+            String worker,
+            boolean draining,
+            int minWorkerCount,
+            @Nullable List<String> downWorkers) implements Command {
+        public SetDraining(String key, String worker, boolean draining, int minWorkerCount) {
+            this(key, worker, draining, minWorkerCount, null);
+        }
+
         @Override
         public long applyTo(CatalogEditor editor) {
             return editor.applyOnce(
@@ -39,18 +65,28 @@ public final class MemberCommands {
             if (member.descriptor().role() != NodeRole.WORKER) {
                 throw new ApiException(ErrorCode.INVALID_REQUEST, "node '" + worker + "' is not a worker");
             }
-            long remainingCount = editor.getBase().members().values().stream()
-                    .filter(other -> other.acceptsData() && !other.equals(member))
-                    .count();
-            if (draining && remainingCount < minWorkerCount) {
-                throw new ApiException(
-                        ErrorCode.CONFLICT,
-                        "draining '" + worker + "' would leave " + remainingCount + " workers for " + minWorkerCount
-                                + " replicas; add a worker first");
+            if (draining) {
+                checkRemainingWorkers(editor.getBase());
             }
             editor.putMember(
                     new Member(member.descriptor(), member.taskSlotCount(), member.maxSubtreeBytes(), draining));
             return 0;
+        }
+
+        private void checkRemainingWorkers(Catalog catalog) {
+            List<String> excluded = Objects.requireNonNullElse(downWorkers, List.of());
+            long remainingCount = catalog.listAcceptingWorkers().stream()
+                    .filter(other -> !other.equals(worker) && !excluded.contains(other))
+                    .count();
+            int requiredCount = Math.max(minWorkerCount, Objects.requireNonNullElse(catalog.minReplicaCount(), 0));
+            if (remainingCount < requiredCount) {
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "draining '" + worker + "' would leave " + remainingCount + " workers for " + requiredCount
+                                + " replicas; "
+                                + (excluded.isEmpty() ? "" : "start " + String.join(", ", excluded) + " or ")
+                                + "add a worker first");
+            }
         }
     }
 

@@ -9,7 +9,7 @@ import org.gngtree.cluster.runtime.MemoryPool;
  * The settings of a node. None of them affects the tree.
  *
  * @param coordinatorAddresses transport addresses at which the node first looks for the leader
- * @param initialWorkerCount the configured number of workers, which caps the replica count
+ * @param initialWorkerCount the configured number of workers, which gives a new cluster its replica count
  * @param memoryBytes the heap size, which {@link MemoryPool} divides
  * @param maxChunkBytes the largest chunk of a dataset
  * @param maxSubtreeBytes the largest subtree that one worker builds, and the target size of a shard

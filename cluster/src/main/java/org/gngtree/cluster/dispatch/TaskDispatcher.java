@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiException;
@@ -23,6 +24,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.HedgePolicy;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.Mailbox;
 import org.gngtree.cluster.runtime.Scheduler;
 
@@ -59,6 +61,7 @@ public final class TaskDispatcher<R> {
 
     private final Scheduler scheduler;
     private final Supplier<SequencedMap<String, Integer>> slotCountSupplier;
+    private final Predicate<String> isLowOnSpace;
     private final BiFunction<String, Integer, R> call;
     private final BiConsumer<Integer, R> sink;
     private final Mailbox mailbox;
@@ -84,18 +87,20 @@ public final class TaskDispatcher<R> {
             boolean allowsStealing,
             BiFunction<String, Integer, R> call,
             BiConsumer<Integer, R> sink) {
-        this(node.scheduler(), () -> listSlotCounts(node), allowsStealing, call, sink);
+        this(node.scheduler(), () -> listSlotCounts(node), node.peers()::isLowOnSpace, allowsStealing, call, sink);
     }
 
     /** Creates a dispatcher whose available workers are the keys of the map from {@code slotCountSupplier}. */
     TaskDispatcher(
             Scheduler scheduler,
             Supplier<SequencedMap<String, Integer>> slotCountSupplier,
+            Predicate<String> isLowOnSpace,
             boolean allowsStealing,
             BiFunction<String, Integer, R> call,
             BiConsumer<Integer, R> sink) {
         this.scheduler = scheduler;
         this.slotCountSupplier = slotCountSupplier;
+        this.isLowOnSpace = isLowOnSpace;
         this.call = call;
         this.sink = sink;
         this.mailbox = new Mailbox(scheduler);
@@ -153,7 +158,7 @@ public final class TaskDispatcher<R> {
     private static SequencedMap<String, Integer> listSlotCounts(NodeContext node) {
         Map<String, Member> members = node.getCatalog().members();
         SequencedMap<String, Integer> slotCounts = new LinkedHashMap<>();
-        for (String name : node.peers().listAvailableWorkers()) {
+        for (String name : node.peers().listTargetWorkers()) {
             Member member = members.get(name);
             if (member != null) {
                 slotCounts.put(name, member.taskSlotCount());
@@ -284,7 +289,10 @@ public final class TaskDispatcher<R> {
         worker.runningAttemptCount--;
         worker.failureNanoTime = scheduler.getNanoTime();
         queues.orphanQueue(worker.name);
-        task.failureCount++;
+        // A refusal by a full worker says nothing about the task, which the last worker with space may still accept.
+        boolean mayLackSpace =
+                isLowOnSpace.test(worker.name) && error.getCode().isRetryable() && !Rpc.isUnreachable(error);
+        task.failureCount += mayLackSpace ? 0 : 1;
         if (--task.runningAttemptCount == 0 && runningTasks.remove(task)) {
             // Further attempts on the same few workers would only delay the report of the cause.
             if (task.failureCount
@@ -293,6 +301,9 @@ public final class TaskDispatcher<R> {
                 throw error;
             }
             queues.requeueTask(task);
+            if (mayLackSpace) {
+                fillAllSlots();
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ImportSession;
 import org.gngtree.cluster.catalog.Member;
@@ -18,9 +19,9 @@ import org.gngtree.cluster.rpc.RpcMethod;
 final class ChunkWorkers {
     private ChunkWorkers() {}
 
-    /** Returns the available workers, starting with the one that stores chunk {@code chunkIndex} of an upload. */
+    /** Returns the target workers, starting with the one that stores chunk {@code chunkIndex} of an upload. */
     static List<String> listWorkers(NodeContext node, long importId, int chunkIndex) {
-        List<String> workers = new ArrayList<>(node.peers().listAvailableWorkers());
+        List<String> workers = new ArrayList<>(node.peers().listTargetWorkers());
         if (!workers.isEmpty()) {
             Collections.rotate(workers, -(int)
                     ((importId + ImportSession.selectWorkerIndex(chunkIndex, workers.size())) % workers.size()));
@@ -28,12 +29,17 @@ final class ChunkWorkers {
         return workers;
     }
 
-    /** Returns up to {@code count} random available workers other than {@code worker}. */
+    /** Returns target workers other than {@code worker} in random order: up to {@code count} with space, and then all that are low on it. */
     static List<String> drawSubstitutes(NodeContext node, String worker, int count) {
-        List<String> others = new ArrayList<>(node.peers().listAvailableWorkers());
+        List<String> others = new ArrayList<>(node.peers().listTargetWorkers());
         others.remove(worker);
         Collections.shuffle(others, new Random(node.scheduler().getRandomLong()));
-        return others.subList(0, Math.min(count, others.size()));
+        return Stream.concat(
+                        others.stream()
+                                .filter(other -> !node.peers().isLowOnSpace(other))
+                                .limit(count),
+                        others.stream().filter(node.peers()::isLowOnSpace))
+                .toList();
     }
 
     /** Runs a dispatched task on {@code worker}, and on one substitute if {@code worker} replies with a retryable error. */

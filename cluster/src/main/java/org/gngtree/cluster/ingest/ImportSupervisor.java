@@ -143,13 +143,23 @@ public final class ImportSupervisor {
             throw new ApiException(ErrorCode.UNAVAILABLE, "the workers have not reported their current disk space yet");
         }
         long workerCount = space.countWorkersWithSpace(MIN_USABLE_BYTES);
+        if (space.getReportCount() < replicaCount) {
+            return Optional.of(new Refusal(
+                    ErrorCode.UNAVAILABLE,
+                    "the import needs %d workers for its replicas, but %d are reachable%s; start or add workers"
+                            .formatted(
+                                    replicaCount,
+                                    space.getReportCount(),
+                                    node.peers().describeDownWorkers())));
+        }
         String message =
-                "the import needs %d bytes of disk space, but %d are available for %d replicas on the %d reachable workers with free space; %s"
+                "the import needs %d bytes of disk space, but %d are available for %d replicas on the %d reachable workers with free space%s; %s"
                         .formatted(
                                 missingBytes,
                                 Math.max(0, availableBytes),
                                 replicaCount,
                                 workerCount,
+                                node.peers().describeDownWorkers(),
                                 createAdvice(imports));
         return Optional.of(new Refusal(
                 workerCount < replicaCount ? ErrorCode.UNAVAILABLE : ErrorCode.INSUFFICIENT_SPACE, message));

@@ -2,6 +2,8 @@ package org.gngtree.cluster.membership;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -56,6 +58,8 @@ public final class CatalogClient {
     private volatile long lastSyncNanoTime;
     private volatile Set<String> timedOutNodes = Set.of();
     private volatile Set<String> slowNodes = Set.of();
+    private volatile Set<String> lowSpaceNodes = Set.of();
+    private volatile Map<String, Long> silenceNanos = Map.of();
     private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
     private volatile String preferredAddress;
 
@@ -119,6 +123,15 @@ public final class CatalogClient {
     /** Returns whether the leader last reported {@code node} as slow. All nodes then avoid it, and agree on that. */
     public boolean isSlow(String node) {
         return slowNodes.contains(node);
+    }
+
+    boolean isLowOnSpace(String node) {
+        return lowSpaceNodes.contains(node);
+    }
+
+    /** Returns, on a coordinator, for how long each unresponsive node had been silent at the leader's last reply. */
+    Map<String, Long> getSilenceNanos() {
+        return silenceNanos;
     }
 
     /** Tells the leader, with the next heartbeat, that {@code node} lost a race against a hedged call. */
@@ -318,6 +331,8 @@ public final class CatalogClient {
         LeaderMethods.SyncReply reply = requestUpdate(request);
         timedOutNodes = reply.timedOutNodes();
         slowNodes = reply.slowNodes();
+        lowSpaceNodes = reply.lowSpaceNodes();
+        silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);
         replica.applyUpdate(reply.epoch(), reply.update(), requested);
         lastSyncNanoTime = scheduler.getNanoTime();
         if (linearizable) {

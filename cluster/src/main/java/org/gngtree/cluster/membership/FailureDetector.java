@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -27,10 +28,15 @@ final class FailureDetector {
     /** The leader assumes a backlog if more than one in this many live nodes is overdue. */
     private static final int LIVE_NODES_PER_OVERDUE_NODE = 4;
 
+    /** No file exceeds this size. */
+    private static final long LOW_SPACE_BYTES = 128L << 20;
+
     private final long startNanoTime;
     private final long repairDelayNanos;
     private final Map<String, ReceivedHeartbeat> heartbeats = new ConcurrentHashMap<>();
     private volatile Set<String> timedOutNodes = Set.of();
+    private volatile Set<String> lowSpaceNodes = Set.of();
+    private volatile Map<String, Long> inheritedSilenceNanos = Map.of();
     private long extendedTimeoutNanos;
     private long backlogNanoTime;
     private long repairResumeNanoTime;
@@ -43,10 +49,15 @@ final class FailureDetector {
         this.repairResumeNanoTime = startNanoTime;
     }
 
+    /** Counts the {@link #measureSilences} of the previous leader towards the repair delay, until each node sends a heartbeat. */
+    void inheritSilences(Map<String, Long> silenceNanos) {
+        inheritedSilenceNanos = silenceNanos;
+    }
+
     synchronized void recordHeartbeat(Heartbeat heartbeat, long nanoTime) {
         String name = heartbeat.node();
         if (timedOutNodes.contains(name)) {
-            if (getSilenceNanos(name, nanoTime) > repairDelayNanos) {
+            if (getTotalSilenceNanos(name, nanoTime) > repairDelayNanos) {
                 // After a long outage the nodes return one by one, and the first must not get the others' files.
                 repairResumeNanoTime = nanoTime + extendedTimeoutNanos;
             }
@@ -54,6 +65,13 @@ final class FailureDetector {
             remaining.remove(name);
             timedOutNodes = remaining;
             LOG.info("{} is up again", name);
+        }
+        if (lowSpaceNodes.contains(name) != (heartbeat.usableDiskBytes() < LOW_SPACE_BYTES)) {
+            Set<String> changed = new TreeSet<>(lowSpaceNodes);
+            if (!changed.remove(name)) {
+                changed.add(name);
+            }
+            lowSpaceNodes = changed;
         }
         heartbeats.put(name, new ReceivedHeartbeat(heartbeat, nanoTime));
     }
@@ -95,8 +113,30 @@ final class FailureDetector {
     /** Returns whether {@code name} has been unresponsive for so long that its replicas should be recreated elsewhere. */
     synchronized boolean isRepairDue(String name, long nanoTime) {
         return timedOutNodes.contains(name)
-                && getSilenceNanos(name, nanoTime) > repairDelayNanos
+                && getTotalSilenceNanos(name, nanoTime) > repairDelayNanos
                 && nanoTime - repairResumeNanoTime >= 0;
+    }
+
+    /** Returns the nodes that may refuse a file for lack of space, in name order. The set is never modified. */
+    Set<String> getLowSpaceNodes() {
+        return lowSpaceNodes;
+    }
+
+    /** Returns for how long each unresponsive one of {@code members} has been silent, under this leader and earlier ones. */
+    Map<String, Long> measureSilences(Collection<String> members, long nanoTime) {
+        Map<String, Long> silenceNanos = new TreeMap<>();
+        members.stream()
+                .filter(name -> timedOutNodes.contains(name) || getInheritedNanos(name) > 0)
+                .forEach(name -> silenceNanos.put(name, getTotalSilenceNanos(name, nanoTime)));
+        return silenceNanos;
+    }
+
+    private long getTotalSilenceNanos(String name, long nanoTime) {
+        return getSilenceNanos(name, nanoTime) + getInheritedNanos(name);
+    }
+
+    private long getInheritedNanos(String name) {
+        return heartbeats.containsKey(name) ? 0 : inheritedSilenceNanos.getOrDefault(name, 0L);
     }
 
     long getSilenceNanos(String name, long nanoTime) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.membership;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.cluster.catalog.CatalogUpdate;
@@ -52,6 +53,7 @@ public final class LeaderMethods {
      *
      * @param epoch the epoch of the leader
      * @param transferId the argument for {@link #CONFIRM_RECEIPT} if the update is large
+     * @param silenceNanos for how long each unresponsive node has been silent; null except in the reply to a coordinator's heartbeat
      * @param unconfirmedReason why the leader's catalog may lack commits; null once it is known to be the latest
      */
     public record SyncReply(
@@ -60,5 +62,7 @@ public final class LeaderMethods {
             @Nullable Long transferId,
             Set<String> timedOutNodes,
             Set<String> slowNodes,
+            Set<String> lowSpaceNodes,
+            @Nullable Map<String, Long> silenceNanos,
             @Nullable String unconfirmedReason) {}
 }

@@ -68,6 +68,7 @@ public final class Leadership {
                 command -> appendEntry(command).requireValue());
         this.failureDetector = new FailureDetector(
                 node.scheduler().getNanoTime(), node.settings().repairDelay());
+        failureDetector.inheritSilences(node.catalogClient().getSilenceNanos());
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
     }
@@ -149,7 +150,18 @@ public final class Leadership {
                         request.stragglers(),
                         node.scheduler().getNanoTime(),
                         getCatalog().members().size() - timedOutNodes.size()),
+                failureDetector.getLowSpaceNodes(),
+                heartbeat != null && isCoordinator(heartbeat.node())
+                        ? failureDetector.measureSilences(
+                                getCatalog().members().keySet(),
+                                node.scheduler().getNanoTime())
+                        : null,
                 historyGuard.findUnconfirmedReason().orElse(null));
+    }
+
+    private boolean isCoordinator(String name) {
+        Member member = getCatalog().members().get(name);
+        return member != null && member.descriptor().role() == NodeRole.COORDINATOR;
     }
 
     /** Records that the update with {@code transferId} has arrived, which lets the next one start. */

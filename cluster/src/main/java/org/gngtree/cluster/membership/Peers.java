@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -18,6 +19,8 @@ import org.gngtree.cluster.runtime.Tasks;
 public final class Peers {
     /** With two heartbeat intervals added, longer than the leader needs to notice and report an unresponsive node. */
     private static final Duration SUSPICION_DURATION = Duration.ofSeconds(5);
+
+    private static final int MAX_NAMED_WORKER_COUNT = 5;
 
     private final Scheduler scheduler;
     private final Rpc rpc;
@@ -111,10 +114,41 @@ public final class Peers {
 
     /** Returns the workers that accept data and are not avoided, in name order. */
     public List<String> listAvailableWorkers() {
-        return catalogClient.getCatalog().members().values().stream()
-                .filter(Member::acceptsData)
-                .map(member -> member.descriptor().name())
+        return catalogClient.getCatalog().listAcceptingWorkers().stream()
                 .filter(name -> !isAvoided(name))
                 .toList();
+    }
+
+    /** Returns whether {@code worker} may refuse a file for lack of space, according to the leader. */
+    public boolean isLowOnSpace(String worker) {
+        return catalogClient.isLowOnSpace(worker);
+    }
+
+    /**
+     * Returns the workers that are offered new files and tasks, in name order: the available ones, without those that are low
+     * on space if enough others remain for all replicas. A caller gives up only after every one that is low on space has refused.
+     */
+    public List<String> listTargetWorkers() {
+        List<String> available = listAvailableWorkers();
+        List<String> withSpace =
+                available.stream().filter(name -> !isLowOnSpace(name)).toList();
+        return withSpace.size() >= Catalog.MAX_REPLICA_COUNT ? withSpace : available;
+    }
+
+    /** Returns the workers that would accept data, but whose heartbeats have timed out. */
+    public List<String> listDownWorkers() {
+        return catalogClient.getCatalog().listAcceptingWorkers().stream()
+                .filter(catalogClient::hasHeartbeatTimedOut)
+                .toList();
+    }
+
+    /** Returns a suffix for an error message, as in " (down: worker-0, worker-1)", which is empty if no worker is down. */
+    public String describeDownWorkers() {
+        List<String> names = listDownWorkers();
+        int namedCount = Math.min(names.size(), MAX_NAMED_WORKER_COUNT);
+        return names.isEmpty()
+                ? ""
+                : " (down: " + String.join(", ", names.subList(0, namedCount))
+                        + (names.size() > namedCount ? " and " + (names.size() - namedCount) + " more" : "") + ")";
     }
 }

@@ -27,7 +27,7 @@ import org.gngtree.core.shard.Manifest;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
-/** Converts a shard file of release 0.1.0 on a worker that holds it. Repeating a conversion writes the same bytes. */
+/** Converts a shard file of release 0.1.0 on a worker, which first fetches it unless it is a replica. Repeating a conversion writes the same bytes. */
 public final class ShardConverter {
     private static final RpcMethod<Request, Blob> CONVERT = RpcMethod.define(
             "migration.convert", RpcMethod.Purpose.CONTROL, RpcMethod.LONG_TIMEOUT, Request.class, Blob.class);
@@ -62,6 +62,9 @@ public final class ShardConverter {
     private Blob convertShard(Request request) {
         Catalog catalog = node.catalogClient().awaitRevision(request.revision());
         Blob shard = catalog.requireBlob(request.shardName());
+        if (!shard.replicas().contains(node.getName())) {
+            transfer.fetchBlob(shard);
+        }
         Blob index = TaskSlots.runInSlot(node, MemoryPool.BUILD_TASKS, () -> writeFiles(catalog, shard.name()))
                 .withReplicas(List.of(node.getName()));
         List<String> replicas = Stream.concat(Stream.of(node.getName()), shard.replicas().stream())

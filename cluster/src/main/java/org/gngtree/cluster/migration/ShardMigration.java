@@ -2,16 +2,19 @@ package org.gngtree.cluster.migration;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -76,7 +79,22 @@ public final class ShardMigration {
         });
     }
 
-    private static Map<String, List<String>> listShardsByWorker(Catalog catalog) {
+    /** Returns the replicas of {@code shard}, and a random substitute if each of them is down or may lack the space for the index file. */
+    private List<String> listConverters(Blob shard) {
+        if (shard.replicas().stream()
+                        .anyMatch(worker -> !leadership.hasHeartbeatTimedOut(worker)
+                                && !node.peers().isLowOnSpace(worker))
+                || shard.replicas().stream().noneMatch(worker -> reportsFile(worker, shard.name()))) {
+            return shard.replicas();
+        }
+        List<String> others = new ArrayList<>(node.peers().listTargetWorkers());
+        others.removeAll(shard.replicas());
+        Collections.shuffle(others, new Random(node.scheduler().getRandomLong()));
+        return Stream.concat(shard.replicas().stream(), others.stream().limit(1))
+                .toList();
+    }
+
+    private Map<String, List<String>> listShardsByWorker(Catalog catalog) {
         Set<Long> latestBuildIds = catalog.datasets().values().stream()
                 .filter(dataset -> !dataset.versions().isEmpty())
                 .map(dataset -> dataset.versions().getLast().buildId())
@@ -85,7 +103,7 @@ public final class ShardMigration {
         catalog.blobs().values().stream()
                 .filter(blob -> BlobKind.SHARD.matchesName(blob.name()))
                 .sorted(Comparator.comparing(blob -> !latestBuildIds.contains(BlobNames.getOwnerId(blob.name()))))
-                .forEach(blob -> blob.replicas()
+                .forEach(blob -> listConverters(blob)
                         .forEach(worker -> namesByWorker
                                 .computeIfAbsent(worker, _ -> new ArrayList<>())
                                 .add(blob.name())));

@@ -45,8 +45,10 @@ public final class ClusterInspector {
             List<String> confirmed = health.listConfirmedReplicas(blob);
             boolean isSufficient = placement.isSufficient(confirmed);
             underReplicatedCount += isSufficient ? 0 : 1;
-            // A replica that is merely unreachable is no violation, and one that is still being fetched ends none.
-            zoneViolationCount += placement.isSpread(isSufficient ? confirmed : blob.replicas()) ? 0 : 1;
+            // A replica that is unreachable is no violation until its repair is due, and one that is still being
+            // fetched ends none.
+            zoneViolationCount +=
+                    placement.isSpread(isSufficient ? confirmed : health.listReplicasWithinRepairDelay(blob)) ? 0 : 1;
             unavailableCount += health.isReadable(blob) ? 0 : 1;
         }
         List<ClusterStatus.Node> nodes = catalog.members().values().stream()

@@ -67,7 +67,7 @@ public final class ClusterNode {
     public ClusterNode(
             NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
         node = NodeContext.create(self, settings, runtime);
-        store = new BlobStore(runtime.disk(), runtime.scheduler(), settings.maxSubtreeBytes());
+        store = new BlobStore(self.name(), runtime.disk(), runtime.scheduler(), settings.maxSubtreeBytes());
         BlobTransfer transfer = new BlobTransfer(node, store);
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
@@ -119,8 +119,9 @@ public final class ClusterNode {
             }
             reconciler.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);
-            // A worker with a hung disk counts as down: builds avoid it, and its replicas are recreated.
-            new HeartbeatSender(node, () -> diskProbe.isHung() ? Optional.empty() : Optional.of(reconciler.getReport()))
+            // A worker with a hung or unreadable disk counts as down: builds avoid it, and its replicas are recreated.
+            new HeartbeatSender(
+                            node, () -> diskProbe.isUnusable() ? Optional.empty() : Optional.of(reconciler.getReport()))
                     .start();
             new CatalogGossip(node).start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);

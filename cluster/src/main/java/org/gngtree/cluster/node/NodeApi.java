@@ -365,11 +365,15 @@ final class NodeApi implements ClusterApi {
 
     @Override
     public void setDraining(String worker, boolean draining, @Nullable String idempotencyKey) {
-        int minWorkerCount =
-                Math.min(Placement.MAX_REPLICA_COUNT, node.settings().initialWorkerCount());
+        Catalog catalog = catalogClient.readLatest();
+        int minWorkerCount = Placement.findMinReplicaCount(catalog, node.settings());
+        // Draining a worker that already takes no files leaves as many live ones as before.
+        boolean takesFiles =
+                catalog.listAcceptingWorkers().contains(worker) && !catalogClient.hasHeartbeatTimedOut(worker);
+        List<String> downWorkers = takesFiles ? node.peers().listDownWorkers() : List.of();
         submitRequest(
                 idempotencyKey,
-                key -> new MemberCommands.SetDraining(key, worker, draining, minWorkerCount),
+                key -> new MemberCommands.SetDraining(key, worker, draining, minWorkerCount, downWorkers),
                 "draining",
                 worker,
                 draining);

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
-import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
@@ -48,18 +47,29 @@ public final class BlobReplicator {
     private Placements getPlacements(Catalog catalog) {
         Placements cached = cachedPlacements;
         Map<String, Member> members = catalog.members();
-        if (cached == null || cached.members() != members) {
-            int workerCount = node.settings().initialWorkerCount();
+        int minReplicaCount = Placement.findMinReplicaCount(catalog, node.settings());
+        if (cached == null || cached.members() != members || cached.minReplicaCount() != minReplicaCount) {
             cached = new Placements(
                     members,
-                    new Placement(members.values(), workerCount),
-                    Placement.createForIndexFiles(members.values(), workerCount));
+                    minReplicaCount,
+                    new Placement(members.values(), minReplicaCount),
+                    Placement.createForIndexFiles(members.values(), minReplicaCount));
             cachedPlacements = cached;
         }
         return cached;
     }
 
-    /** Replicates a blob that this node has just stored. A coordinator is its source but not one of its replicas. */
+    /** Stores {@code bytes} on workers as blob {@code name}. A coordinator calls it, and needs no disk space of its own. */
+    public Blob replicateBytes(String name, byte[] bytes) {
+        return transfer.offerBytes(
+                name,
+                bytes,
+                blob -> new Replication(
+                                blob, List.of(), Set.of(), sequenceNumber.getAndIncrement(), transfer::requestFetch)
+                        .run());
+    }
+
+    /** Replicates a blob that this worker has just stored. */
     public Blob replicateLocalBlob(Blob blob) {
         return replicateLocalBlob(blob, transfer::requestFetch);
     }
@@ -77,13 +87,7 @@ public final class BlobReplicator {
     /** Replicates a local blob with {@code copier}, which makes a target hold the blob durably or throws. */
     public Blob replicateLocalBlob(Blob blob, int copysetNumber, BiFunction<String, Blob, ?> copier) {
         List<String> local = List.of(node.getName());
-        return new Replication(
-                        blob.withReplicas(local),
-                        node.self().role() == NodeRole.WORKER ? local : List.of(),
-                        Set.of(),
-                        copysetNumber,
-                        copier)
-                .run();
+        return new Replication(blob.withReplicas(local), local, Set.of(), copysetNumber, copier).run();
     }
 
     /** Adds replicas to {@code blob}, whose present replicas are intact, avoiding {@code excludedWorkers}. */
@@ -97,7 +101,8 @@ public final class BlobReplicator {
                 .run();
     }
 
-    private record Placements(Map<String, Member> members, Placement defaultPlacement, Placement indexPlacement) {}
+    private record Placements(
+            Map<String, Member> members, int minReplicaCount, Placement defaultPlacement, Placement indexPlacement) {}
 
     private final class Replication {
         private final Blob blob;
@@ -168,12 +173,17 @@ public final class BlobReplicator {
         }
 
         private void checkRunningTargetsSuffice() {
-            if (!placement.isSufficient(Stream.concat(holders.stream(), startNanoTimes.keySet().stream())
-                    .toList())) {
+            List<String> workers = Stream.concat(holders.stream(), startNanoTimes.keySet().stream())
+                    .toList();
+            if (!placement.isSufficient(workers)) {
+                String zoneAdvice = workers.isEmpty() || placement.hasRequiredZones(workers)
+                        ? ""
+                        : " outside zone " + String.join(", ", placement.collectZones(workers));
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE,
                         "cannot store " + placement.getReplicaCount() + " replicas of " + blob.name() + ": "
-                                + lastFailure);
+                                + lastFailure + node.peers().describeDownWorkers() + "; start or add workers"
+                                + zoneAdvice);
             }
         }
 

@@ -5,7 +5,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -27,13 +29,18 @@ public final class BlobStore {
     private static final String TEMPORARY_PREFIX = "tmp-";
     private static final int BUFFER_BYTES = 1 << 20;
 
+    private final String nodeName;
     private final Disk disk;
     private final Scheduler scheduler;
     private final long reservedBytes;
     private final IntactFiles intactFiles;
 
+    /** The temporary files whose deletion has failed. */
+    private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
+
     /** Creates a store that refuses writes which would leave less than {@code reservedBytes} of free space. */
-    public BlobStore(Disk disk, Scheduler scheduler, long reservedBytes) {
+    public BlobStore(String nodeName, Disk disk, Scheduler scheduler, long reservedBytes) {
+        this.nodeName = nodeName;
         this.disk = disk;
         this.scheduler = scheduler;
         this.reservedBytes = reservedBytes;
@@ -175,7 +182,7 @@ public final class BlobStore {
     public TemporaryFile createTemporaryFile(long expectedBytes) {
         checkSpace(expectedBytes);
         String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
-        return new TemporaryFile(disk, scheduler, name, intactFiles);
+        return new TemporaryFile(disk, scheduler, name, intactFiles, abandonedNames::add);
     }
 
     /** Throws unless {@code expectedBytes} are usable. */
@@ -184,8 +191,8 @@ public final class BlobStore {
         if (usableBytes < expectedBytes) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
-                    "disk space is exhausted: " + expectedBytes + " bytes are needed and " + usableBytes
-                            + " are usable");
+                    "disk space is exhausted on " + nodeName + ": " + expectedBytes + " bytes are needed and "
+                            + usableBytes + " are usable");
         }
     }
 
@@ -197,6 +204,18 @@ public final class BlobStore {
     /** Returns the names of the files on the disk, including the damaged ones. */
     public List<String> listBlobFiles() {
         return scheduler.runWork(Scheduler.WorkClass.DISK, intactFiles::scanDirectory);
+    }
+
+    /** Repeats the failed deletions of temporary files, which succeed once the disk is writable again. */
+    void deleteAbandonedFiles() {
+        for (String name : abandonedNames) {
+            Tasks.tryAction(
+                    "Deleting " + name,
+                    () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                        disk.deleteFile(name);
+                        return abandonedNames.remove(name);
+                    }));
+        }
     }
 
     void deleteBlob(String name) {

@@ -2,7 +2,9 @@ package org.gngtree.cluster.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.gngtree.api.ApiException;
@@ -18,6 +20,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.io.Checksums;
 
 /** Copies blobs between nodes. The receiver pulls pieces, which bounds its memory, and verifies the whole file. */
 public final class BlobTransfer {
@@ -29,6 +32,7 @@ public final class BlobTransfer {
     private final NodeContext node;
     private final BlobStore store;
     private final Memoizer<FetchRequest, Boolean> fetches = new Memoizer<>();
+    private final Map<String, byte[]> offeredContents = new ConcurrentHashMap<>();
 
     public BlobTransfer(NodeContext node, BlobStore store) {
         this.node = node;
@@ -40,6 +44,17 @@ public final class BlobTransfer {
     /** Makes {@code target} hold {@code blob} durably, copying it from one of the blob's replicas if necessary. */
     public boolean requestFetch(String target, Blob blob) {
         return node.peers().callNode(target, FETCH, new FetchRequest(blob));
+    }
+
+    /** Serves {@code bytes} from memory as blob {@code name} while {@code action} runs. The blob lists this node as its source. */
+    <T> T offerBytes(String name, byte[] bytes, Function<Blob, T> action) {
+        offeredContents.put(name, bytes);
+        try {
+            return action.apply(new Blob(
+                    name, bytes.length, Checksums.computeCrc(bytes, 0, bytes.length), List.of(node.getName()), 0));
+        } finally {
+            offeredContents.remove(name, bytes);
+        }
     }
 
     /** Has {@code worker} checksum its copy of {@code blob}, and mark it if it is damaged. Returns whether it is confirmed intact. */
@@ -130,6 +145,11 @@ public final class BlobTransfer {
     }
 
     private ByteBuffer readLocalPiece(ReadRequest request) {
+        byte[] offered = offeredContents.get(request.name());
+        if (offered != null) {
+            return Codec.allocateBulk(request.length())
+                    .put(offered, Math.toIntExact(request.position()), request.length());
+        }
         return store.streamBlob(request.name(), Scheduler.WorkClass.DISK, source -> {
             ByteBuffer piece = Codec.allocateBulk(request.length());
             source.readFully(request.position(), piece);

@@ -8,7 +8,7 @@ import org.gngtree.cluster.runtime.Tasks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes and fsyncs a small file periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. */
+/** Writes, fsyncs and reads a small file periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. */
 public final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -17,6 +17,7 @@ public final class DiskProbe {
     private final Tasks tasks;
     private final BlobStore store;
     private volatile boolean isWritable = true;
+    private volatile boolean isReadable = true;
     private volatile boolean isHung;
 
     public DiskProbe(Tasks tasks, BlobStore store) {
@@ -28,12 +29,15 @@ public final class DiskProbe {
         tasks.repeatWhile("Probing the disk", () -> true, INTERVAL, this::probeDisk);
     }
 
-    /** Returns whether the running probe has exceeded its timeout. */
-    public boolean isHung() {
-        return isHung;
+    /**
+     * Returns whether the running probe has exceeded its timeout, or the last one could not read what it had written. Such a
+     * disk would accept every repaired file, so its worker must count as down.
+     */
+    public boolean isUnusable() {
+        return isHung || !isReadable;
     }
 
-    /** Returns whether the last finished probe succeeded. */
+    /** Returns whether the write of the last finished probe succeeded. */
     boolean isWritable() {
         return isWritable;
     }
@@ -43,7 +47,7 @@ public final class DiskProbe {
         if (!tasks.awaitDone(result, TIMEOUT)) {
             isHung = true;
             LOG.warn(
-                    "A write to the disk has not finished in {} s; heartbeats stop until it does", TIMEOUT.toSeconds());
+                    "A probe of the disk has not finished in {} s; heartbeats stop until it does", TIMEOUT.toSeconds());
         }
         try {
             isWritable = Tasks.joinUnwrapped(result);
@@ -52,10 +56,25 @@ public final class DiskProbe {
         }
     }
 
+    private boolean tryReadFile(TemporaryFile file) {
+        try {
+            file.readContents();
+            return true;
+        } catch (UncheckedIOException error) {
+            if (isReadable) {
+                LOG.warn(
+                        "The disk fails reads; heartbeats stop until one succeeds: {}",
+                        String.valueOf(error.getCause()));
+            }
+            return false;
+        }
+    }
+
     private boolean tryWriteFile() {
         try (TemporaryFile file = store.createTemporaryFile(0)) {
             file.appendBytes(ByteBuffer.allocate(1));
             file.syncContents();
+            isReadable = tryReadFile(file);
             return true;
         } catch (UncheckedIOException error) {
             if (isWritable) {

@@ -3,7 +3,6 @@ package org.gngtree.cluster.storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A file that duplicates listed input is the last copy of its rows if the replicas of that input are damaged, which
  * nobody may know yet. It is therefore deleted only after an {@link InputCheck} that began when the deletion was due has
- * released it. A draining worker has its files checked at once as well, because the operator erases it when none is left.
+ * released it. A draining worker has its files checked at once as well, because the operator erases it when none is left. That
+ * includes files that it keeps for an import, a build or the queries of a shard.
  */
 final class GarbageCollector {
     /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
@@ -35,7 +35,9 @@ final class GarbageCollector {
 
     private final NodeContext node;
     private final BlobStore store;
+    /** The unreferenced files, and the referenced ones that a drain has checked. */
     private Map<String, Garbage> garbage = Map.of();
+
     private @Nullable RunningCheck runningCheck;
     private int unreleasedFileCount;
 
@@ -44,7 +46,7 @@ final class GarbageCollector {
         this.store = store;
     }
 
-    /** Returns whether a file awaits its deletion. */
+    /** Returns whether a file awaits its deletion or a check. */
     boolean hasGarbage() {
         return !garbage.isEmpty();
     }
@@ -59,12 +61,21 @@ final class GarbageCollector {
         finishCheck(catalog);
         Map<String, Garbage> remaining = new TreeMap<>();
         int unreleasedCount = 0;
+        Member member = catalog.members().get(node.getName());
+        boolean isDraining = member != null && member.draining();
         for (String name : store.listBlobFiles()) {
-            if (isReferenced(catalog, name)) {
+            boolean isReferenced = isReferenced(catalog, name);
+            if (isReferenced && !(isDraining && isReleasableInUse(catalog, name))) {
                 unreleasedCount += RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.None ? 0 : 1;
             } else {
-                Garbage file = Objects.requireNonNullElseGet(garbage.get(name), () -> new Garbage(catalog, name));
-                unreleasedCount += file.isReleased ? 0 : 1;
+                Garbage file = garbage.get(name);
+                if (file == null || (isReferenced && file.dueNanoTime != null)) {
+                    file = new Garbage(catalog, name);
+                }
+                if (!isReferenced) {
+                    file.scheduleDeletion(catalog);
+                }
+                unreleasedCount += file.isReleased && !file.mayBecomeReplica(catalog) ? 0 : 1;
                 remaining.put(name, file);
             }
         }
@@ -76,12 +87,18 @@ final class GarbageCollector {
                 remaining.remove(file.name);
             }
         }
-        startCheck(catalog);
+        startCheck(isDraining);
     }
 
-    private void startCheck(Catalog catalog) {
-        Member member = catalog.members().get(node.getName());
-        boolean isDraining = member != null && member.draining();
+    /** A chunk or label file that is still listed here must be counted until another worker has replaced this one. */
+    private boolean isReleasableInUse(Catalog catalog, String name) {
+        Blob blob = catalog.blobs().get(name);
+        return BlobKind.ROWS.matchesName(name)
+                || (RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.InputBlob
+                        && (blob == null || !blob.replicas().contains(node.getName())));
+    }
+
+    private void startCheck(boolean isDraining) {
         List<Garbage> files = garbage.values().stream()
                 .filter(file -> file.needsCheck(isDraining))
                 .toList();
@@ -144,22 +161,42 @@ final class GarbageCollector {
 
     private record RunningCheck(List<Garbage> files, long startNanoTime, CompletableFuture<InputCheck.Reply> reply) {}
 
-    /** A file during one period without a reference. A reference in between therefore voids its release. */
+    /** A file during one period without a reference, and during the drain before it. A new reference therefore voids its release. */
     private final class Garbage {
         private final String name;
-        private final long dueNanoTime;
+        private final long startNanoTime = node.scheduler().getNanoTime();
         private final Backoff checkBackoff = new Backoff(node.scheduler(), MAX_CHECK_DELAY);
+
+        /** Null while the file is referenced. */
+        private @Nullable Long dueNanoTime;
+
         private boolean isReleased;
         private boolean isReleasedWhenDue;
 
         Garbage(Catalog catalog, String name) {
             this.name = name;
-            boolean hasNoReaders = wasNeverPublished(catalog, name) || isConvertedShard(catalog, name);
-            dueNanoTime = node.scheduler().getNanoTime() + (hasNoReaders ? 0 : DELETION_DELAY.toNanos());
-            isReleased = RowOrigin.fromFileName(catalog, name)
-                    .listInputNames(catalog)
-                    .isEmpty();
-            isReleasedWhenDue = isReleased;
+            isReleased = duplicatesNoInput(catalog);
+        }
+
+        void scheduleDeletion(Catalog catalog) {
+            if (dueNanoTime == null) {
+                boolean hasNoReaders = wasNeverPublished(catalog, name) || isConvertedShard(catalog, name);
+                dueNanoTime = node.scheduler().getNanoTime() + (hasNoReaders ? 0 : DELETION_DELAY.toNanos());
+                isReleasedWhenDue = duplicatesNoInput(catalog);
+                isReleased |= isReleasedWhenDue;
+            }
+        }
+
+        /** An open import records a chunk after it is stored, or never if the upload has failed. */
+        boolean mayBecomeReplica(Catalog catalog) {
+            return dueNanoTime == null
+                    && !BlobKind.ROWS.matchesName(name)
+                    && !catalog.blobs().containsKey(name)
+                    && !node.tasks().hasElapsed(startNanoTime, DELETION_DELAY);
+        }
+
+        private boolean duplicatesNoInput(Catalog catalog) {
+            return RowOrigin.fromFileName(catalog, name).listInputNames(catalog).isEmpty();
         }
 
         /** An index file holds the ids of its row file. */
@@ -174,14 +211,18 @@ final class GarbageCollector {
             return checkBackoff.hasExpired() && (isDue() ? !isReleasedWhenDue : isDraining && !isReleased);
         }
 
-        void recordCheck(long startNanoTime, boolean hasReleased) {
+        void recordCheck(long checkNanoTime, boolean hasReleased) {
             isReleased = hasReleased;
-            isReleasedWhenDue = hasReleased && startNanoTime - dueNanoTime >= 0;
+            isReleasedWhenDue = hasReleased && isDueAt(checkNanoTime);
             checkBackoff.startDelay();
         }
 
         private boolean isDue() {
-            return node.scheduler().getNanoTime() - dueNanoTime >= 0;
+            return isDueAt(node.scheduler().getNanoTime());
+        }
+
+        private boolean isDueAt(long nanoTime) {
+            return dueNanoTime != null && nanoTime - dueNanoTime >= 0;
         }
     }
 }

@@ -9,13 +9,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 
 /**
@@ -25,11 +28,12 @@ import org.gngtree.cluster.config.NodeDescriptor;
  * stratum, so it spans zones and never consists of neighbouring names. Each of several shuffles of
  * the strata puts a worker into one copyset. See journal/catalog-and-placement.md for the loss probability.
  *
- * <p>A write is <em>sufficient</em> in two zones, so that it succeeds while one is down. A file is <em>spread</em> once each
+ * <p>A write is <em>sufficient</em> in two zones, so that it succeeds while one is down, or in one if only a single worker is
+ * outside it. A file is <em>spread</em> once each
  * replica has its own zone, as far as the zones allow; repair adds the missing ones. See journal/zone-spread.md.
  */
 public final class Placement {
-    public static final int MAX_REPLICA_COUNT = 3;
+    public static final int MAX_REPLICA_COUNT = Catalog.MAX_REPLICA_COUNT;
 
     private static final int PERMUTATION_COUNT = 2;
 
@@ -49,16 +53,16 @@ public final class Placement {
     private final int spreadZoneCount;
 
     /** Creates the placement over those of {@code members} that accept data. */
-    public Placement(Collection<Member> members, int initialWorkerCount) {
+    public Placement(Collection<Member> members, int minReplicaCount) {
         this(
                 members,
-                initialWorkerCount,
+                minReplicaCount,
                 IntStream.range(0, PERMUTATION_COUNT)
                         .mapToObj(seed -> new StrataOrder(seed, 0))
                         .toList());
     }
 
-    private Placement(Collection<Member> members, int initialWorkerCount, List<StrataOrder> orders) {
+    private Placement(Collection<Member> members, int minReplicaCount, List<StrataOrder> orders) {
         members.forEach(member ->
                 zones.put(member.descriptor().name(), member.descriptor().zone()));
         List<String> workers = members.stream()
@@ -69,9 +73,14 @@ public final class Placement {
                         .thenComparing(NodeDescriptor::name))
                 .map(NodeDescriptor::name)
                 .toList();
-        replicaCount = Math.clamp(Math.max(initialWorkerCount, workers.size()), 1, MAX_REPLICA_COUNT);
-        minZoneCount = Math.min(2, collectZones(workers).size());
-        spreadZoneCount = Math.clamp(countAttainableZones(workers), minZoneCount, replicaCount);
+        replicaCount = Math.clamp(Math.max(minReplicaCount, workers.size()), 1, MAX_REPLICA_COUNT);
+        Map<String, Integer> zoneSizes = new HashMap<>();
+        workers.forEach(worker -> zoneSizes.merge(zones.get(worker), 1, Integer::sum));
+        int largestZoneSize = zoneSizes.values().stream().max(Integer::compare).orElse(0);
+        // Every write would depend on the only worker outside the largest zone.
+        minZoneCount = Math.min(workers.size() - largestZoneSize > 1 ? 2 : 1, zoneSizes.size());
+        spreadZoneCount =
+                Math.clamp(countAttainableZones(zoneSizes.values(), workers.size()), minZoneCount, replicaCount);
         for (StrataOrder order : orders) {
             permutations.add(interleaveStrata(workers, order));
         }
@@ -81,22 +90,41 @@ public final class Placement {
      * Returns the placement of index files. Its copysets differ from those of the input, so that the queries and the partitions of a lost
      * worker go to different peers. It has more of them, because an index file that loses all replicas is rebuilt.
      */
-    static Placement createForIndexFiles(Collection<Member> members, int initialWorkerCount) {
+    static Placement createForIndexFiles(Collection<Member> members, int minReplicaCount) {
         return new Placement(
                 members,
-                initialWorkerCount,
+                minReplicaCount,
                 IntStream.rangeClosed(1, INDEX_PERMUTATION_COUNT)
                         .mapToObj(rotation -> new StrataOrder(0, rotation))
                         .toList());
+    }
+
+    /**
+     * Returns {@link Catalog#minReplicaCount}, or the value that the leader is about to give it. The configuration counts removed
+     * workers too, so a catalog of an earlier release that has files takes the value from its members.
+     */
+    public static int findMinReplicaCount(Catalog catalog, ClusterSettings settings) {
+        return Objects.requireNonNullElseGet(
+                catalog.minReplicaCount(),
+                () -> Math.clamp(
+                        catalog.blobs().isEmpty()
+                                ? settings.initialWorkerCount()
+                                : catalog.listAcceptingWorkers().size(),
+                        1,
+                        MAX_REPLICA_COUNT));
     }
 
     public int getReplicaCount() {
         return replicaCount;
     }
 
-    /** Returns whether {@code holders} are enough replicas, in two zones if the cluster has two. */
+    /** Returns whether {@code holders} are enough replicas, in enough zones. */
     public boolean isSufficient(Collection<String> holders) {
-        return holders.size() >= replicaCount && collectZones(holders).size() >= minZoneCount;
+        return holders.size() >= replicaCount && hasRequiredZones(holders);
+    }
+
+    boolean hasRequiredZones(Collection<String> holders) {
+        return collectZones(holders).size() >= minZoneCount;
     }
 
     /** Returns whether {@code holders} are in as many zones as the replicas of a file should be. */
@@ -207,13 +235,11 @@ public final class Placement {
     }
 
     /** Sums, over the zones, the fraction of all files that a zone can hold within {@link #MAX_LOAD_FACTOR}. */
-    private long countAttainableZones(List<String> workers) {
-        Map<String, Integer> zoneSizes = new HashMap<>();
-        workers.forEach(worker -> zoneSizes.merge(zones.get(worker), 1, Integer::sum));
-        return zoneSizes.values().stream()
-                        .mapToLong(zoneSize -> Math.min(workers.size(), MAX_LOAD_FACTOR * replicaCount * zoneSize))
+    private long countAttainableZones(Collection<Integer> zoneSizes, int workerCount) {
+        return zoneSizes.stream()
+                        .mapToLong(zoneSize -> Math.min(workerCount, MAX_LOAD_FACTOR * replicaCount * zoneSize))
                         .sum()
-                / Math.max(1, workers.size());
+                / Math.max(1, workerCount);
     }
 
     /** Each stratum is shuffled, and then rotated by its own multiple of {@code rotation}, so orders with one seed repeat few pairs of workers. */

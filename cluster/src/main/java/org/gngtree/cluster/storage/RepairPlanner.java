@@ -4,14 +4,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.api.BuildState;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.RowOrigin;
+import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.membership.Leadership;
 
 /**
@@ -21,16 +26,24 @@ import org.gngtree.cluster.membership.Leadership;
  * <p>A worker is added when the viable replicas are too few or lack a zone. A worker is dropped only once all viable replicas
  * have confirmed that they hold the file, so a repair never lowers the number of copies. If no replica is readable,
  * the copies on workers that were dropped or removed earlier become replicas again. Repair does not wait for builds.
+ *
+ * <p>Only the replicas of a chunk sort it, into a scratch file. A chunk that a waiting build needs therefore moves if none has the space.
  */
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
 
+    private final ClusterSettings settings;
     private final Leadership leadership;
     private final BlobReplicator replicator;
     private final Predicate<String> isRestorable;
 
     /** {@code isRestorable} accepts the name of a lost chunk unless the last attempt to restore it has missed rows. */
-    public RepairPlanner(Leadership leadership, BlobReplicator replicator, Predicate<String> isRestorable) {
+    public RepairPlanner(
+            ClusterSettings settings,
+            Leadership leadership,
+            BlobReplicator replicator,
+            Predicate<String> isRestorable) {
+        this.settings = settings;
         this.leadership = leadership;
         this.replicator = replicator;
         this.isRestorable = isRestorable;
@@ -38,14 +51,19 @@ public final class RepairPlanner {
 
     /** Commits the replica changes that are due. */
     public void planRepairs() {
+        initializeReplicaCount();
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
         RepairTargets targets = new RepairTargets(health, placement);
         List<MemberCommands.ChangeReplicas.Change> changes = new ArrayList<>();
         Map<RowOrigin, Boolean> isRestoringByOrigin = new HashMap<>();
+        Set<String> awaitedChunks = listAwaitedChunks(health);
         for (Blob blob : catalog.blobs().values()) {
             List<String> replicas = planReplicas(health, placement, targets, blob);
+            if (replicas.equals(blob.replicas()) && awaitedChunks.contains(blob.name())) {
+                replicas = planSortingReplica(health, targets, blob);
+            }
             if (!replicas.equals(blob.replicas())
                     && !dropsRequiredRowFile(health, blob, replicas, isRestoringByOrigin)) {
                 changes.add(new MemberCommands.ChangeReplicas.Change(blob.name(), blob.replicas(), replicas));
@@ -59,7 +77,43 @@ public final class RepairPlanner {
         }
     }
 
-    /** Until a lost chunk is restored, only the builder of a shard, which is its first replica, can answer from its rows. */
+    private void initializeReplicaCount() {
+        Catalog catalog = leadership.getCatalog();
+        if (catalog.minReplicaCount() == null && !catalog.listAcceptingWorkers().isEmpty()) {
+            leadership.commitCommand(
+                    new MemberCommands.InitializeReplicaCount(Placement.findMinReplicaCount(catalog, settings)));
+        }
+    }
+
+    /** Returns the input of the running builds that wait, and of the versions with a shard to rebuild. */
+    private static Set<String> listAwaitedChunks(ReplicaHealth health) {
+        Catalog catalog = health.getCatalog();
+        Stream<Long> waitingIds = catalog.listEligibleBuilds().stream()
+                .filter(build ->
+                        build.state() == BuildState.RUNNING && build.progress().waitingReason() != null)
+                .map(Build::id);
+        return Stream.concat(
+                        waitingIds, health.listLostShards().stream().map(shard -> BlobNames.getOwnerId(shard.name())))
+                .distinct()
+                .flatMap(buildId -> new RowOrigin.BuildInput(buildId).listInputNames(catalog).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** The added worker comes first, so that a full one is dropped as the surplus. */
+    private static List<String> planSortingReplica(ReplicaHealth health, RepairTargets targets, Blob chunk) {
+        if (!health.isReadable(chunk)
+                || chunk.replicas().stream()
+                        .anyMatch(worker -> health.hasSpaceFor(worker, chunk) || health.awaitsHeartbeat(worker))) {
+            return chunk.replicas();
+        }
+        return Stream.concat(targets.assignSortingTarget(chunk).stream(), chunk.replicas().stream())
+                .toList();
+    }
+
+    /**
+     * Until a lost chunk is restored, only the builder of a shard, which is its first replica, can answer from its rows. A draining
+     * builder also stays until the input is checked, since the loss may be unknown.
+     */
     private boolean dropsRequiredRowFile(
             ReplicaHealth health, Blob blob, List<String> replicas, Map<RowOrigin, Boolean> isRestoringByOrigin) {
         if (!BlobKind.INDEX.matchesName(blob.name()) || blob.replicas().isEmpty()) {
@@ -69,10 +123,12 @@ public final class RepairPlanner {
         Catalog catalog = health.getCatalog();
         return !replicas.contains(builder)
                 && health.isAlive(builder)
-                && isRestoringByOrigin.computeIfAbsent(
-                        RowOrigin.fromFileName(catalog, BlobNames.getSiblingName(blob.name(), BlobKind.ROWS)),
-                        origin -> origin.listInputNames(catalog).stream()
-                                .anyMatch(name -> health.isLost(catalog.requireBlob(name)) && isRestorable.test(name)));
+                && (health.awaitsInputCheck(builder)
+                        || isRestoringByOrigin.computeIfAbsent(
+                                RowOrigin.fromFileName(catalog, BlobNames.getSiblingName(blob.name(), BlobKind.ROWS)),
+                                origin -> origin.listInputNames(catalog).stream()
+                                        .anyMatch(name ->
+                                                health.isLost(catalog.requireBlob(name)) && isRestorable.test(name))));
     }
 
     private static List<String> planReplicas(
@@ -94,6 +150,12 @@ public final class RepairPlanner {
         List<String> added = targets.assignTargets(blob, viable);
         if (!added.isEmpty()) {
             return Stream.concat(blob.replicas().stream(), added.stream()).toList();
+        }
+        if (confirmed.isEmpty() && !viable.isEmpty()) {
+            // A rebuild may be impossible for good, and a draining worker without the file adds nothing to it.
+            return blob.replicas().stream()
+                    .filter(worker -> health.acceptsData(worker) || !health.reportsMissing(worker, blob))
+                    .toList();
         }
         return confirmed.containsAll(viable) && placement.isSufficient(viable)
                 ? dropSurplusReplicas(placement, viable)

@@ -61,9 +61,24 @@ final class RepairTargets {
                 return holders.subList(viableReplicas.size(), holders.size());
             }
             holders.add(target.get());
-            addedReplicaCounts.merge(target.get(), 1, Integer::sum);
-            assignedBytes.put(target.get(), getAssignedBytes(target.get()) + blob.size());
+            recordReplica(target.get(), blob);
         }
+    }
+
+    /** Returns a further worker for {@code chunk} that has the space for it and for a sorted copy of its rows. */
+    Optional<String> assignSortingTarget(Blob chunk) {
+        Optional<String> target = findTarget(chunk, chunk.replicas(), Set.of(), worker -> {
+            int addedCount = addedReplicaCounts.getOrDefault(worker, 0);
+            return addedCount < MAX_SPREAD_COPIES_PER_WORKER
+                    && health.hasUsableBytes(worker, 2 * chunk.size() * (addedCount + 1));
+        });
+        target.ifPresent(worker -> recordReplica(worker, chunk));
+        return target;
+    }
+
+    private void recordReplica(String worker, Blob blob) {
+        addedReplicaCounts.merge(worker, 1, Integer::sum);
+        assignedBytes.put(worker, getAssignedBytes(worker) + blob.size());
     }
 
     /** A second zone is needed at any cost. A third must not overload the few workers that a failing zone has left. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.Heartbeat;
 import org.gngtree.cluster.membership.Leadership;
@@ -68,6 +69,13 @@ public final class ReplicaHealth {
                 .toList();
     }
 
+    /** Returns the replicas without those on workers that have been silent for the repair delay. */
+    public List<String> listReplicasWithinRepairDelay(Blob blob) {
+        return blob.replicas().stream()
+                .filter(worker -> !getState(worker).isRepairDue())
+                .toList();
+    }
+
     /** Returns whether a replica of {@code blob} is on a live worker that does not report it missing. */
     public boolean isReadable(Blob blob) {
         for (String worker : blob.replicas()) {
@@ -81,6 +89,14 @@ public final class ReplicaHealth {
     /** Returns whether every replica of {@code blob} is confirmed gone: damaged, absent or on a removed worker. */
     public boolean isLost(Blob blob) {
         return blob.replicas().stream().allMatch(worker -> reportsMissing(worker, blob));
+    }
+
+    /** Returns the index files, and the shard files of release 0.1.0, for which {@link #findRebuildTarget} finds a worker. */
+    public List<Blob> listLostShards() {
+        return catalog.blobs().values().stream()
+                .filter(blob -> (BlobKind.INDEX.matchesName(blob.name()) || BlobKind.SHARD.matchesName(blob.name()))
+                        && findRebuildTarget(blob).isPresent())
+                .toList();
     }
 
     /** Returns a live worker on which to rebuild {@code blob}, if no replica is expected to become readable. */
@@ -114,16 +130,31 @@ public final class ReplicaHealth {
         return getState(worker).heartbeat() != null;
     }
 
+    /** Returns whether {@code worker} has neither reported to this leader nor timed out. */
+    boolean awaitsHeartbeat(String worker) {
+        return !isAlive(worker) && !getState(worker).hasHeartbeatTimedOut();
+    }
+
     public boolean acceptsData(String worker) {
         return getState(worker).acceptsData();
     }
 
     public boolean hasSpaceFor(String worker, Blob blob) {
-        Heartbeat heartbeat = getState(worker).heartbeat();
-        return heartbeat != null && heartbeat.usableDiskBytes() >= blob.size();
+        return hasUsableBytes(worker, blob.size());
     }
 
-    private boolean reportsMissing(String worker, Blob blob) {
+    boolean hasUsableBytes(String worker, long byteCount) {
+        Heartbeat heartbeat = getState(worker).heartbeat();
+        return heartbeat != null && heartbeat.usableDiskBytes() >= byteCount;
+    }
+
+    /** Returns whether {@code worker} is draining, and reports files that may hold the last copy of a row. */
+    boolean awaitsInputCheck(String worker) {
+        Heartbeat heartbeat = getState(worker).heartbeat();
+        return !acceptsData(worker) && heartbeat != null && heartbeat.unreleasedFileCount() > 0;
+    }
+
+    boolean reportsMissing(String worker, Blob blob) {
         Heartbeat heartbeat = getState(worker).heartbeat();
         return heartbeat != null && heartbeat.missingBlobs().contains(blob.name());
     }

@@ -72,6 +72,7 @@ public final class ReplicaReconciler {
     }
 
     private void reconcileFiles() {
+        store.deleteAbandonedFiles();
         Catalog catalog = node.getCatalog();
         long changeCount = store.getChangeCount();
         Set<String> missingBlobs = report.missingBlobs();

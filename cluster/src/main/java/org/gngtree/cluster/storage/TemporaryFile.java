@@ -2,8 +2,10 @@ package org.gngtree.cluster.storage;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.gngtree.cluster.catalog.Blob;
@@ -20,12 +22,19 @@ public final class TemporaryFile implements AutoCloseable {
     private final Scheduler scheduler;
     private final String temporaryName;
     private final IntactFiles intactFiles;
+    private final Consumer<String> onFailedDeletion;
     private final Disk.WritableFile file;
     private final CRC32C checksum = new CRC32C();
     private @Nullable BlockOutputStream output;
     private long size;
 
-    TemporaryFile(Disk disk, Scheduler scheduler, String temporaryName, IntactFiles intactFiles) {
+    TemporaryFile(
+            Disk disk,
+            Scheduler scheduler,
+            String temporaryName,
+            IntactFiles intactFiles,
+            Consumer<String> onFailedDeletion) {
+        this.onFailedDeletion = onFailedDeletion;
         this.disk = disk;
         this.scheduler = scheduler;
         this.temporaryName = temporaryName;
@@ -98,6 +107,16 @@ public final class TemporaryFile implements AutoCloseable {
         return new Blob(name, size, (int) checksum.getValue(), List.of(), 0);
     }
 
+    /** Reads the bytes written so far from the device, and discards them. */
+    void readContents() {
+        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+            try (ByteSource source = openSource()) {
+                source.readFully(0, ByteBuffer.allocate(Math.toIntExact(size)));
+                return true;
+            }
+        });
+    }
+
     void syncContents() {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
             file.syncContents();
@@ -108,11 +127,16 @@ public final class TemporaryFile implements AutoCloseable {
     @Override
     public void close() {
         discardOutput();
-        scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            file.close();
-            disk.deleteFile(temporaryName);
-            return true;
-        });
+        try {
+            scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
+                file.close();
+                disk.deleteFile(temporaryName);
+                return true;
+            });
+        } catch (UncheckedIOException error) {
+            onFailedDeletion.accept(temporaryName);
+            throw error;
+        }
     }
 
     private void writeBytes(ByteBuffer source) throws IOException {

@@ -86,6 +86,7 @@ class TaskDispatcherTest {
         new TaskDispatcher<String>(
                         scheduler,
                         () -> slotCounts,
+                        _ -> false,
                         /* allowsStealing= */ true,
                         (worker, index) -> {
                             behavior.accept(worker, index);

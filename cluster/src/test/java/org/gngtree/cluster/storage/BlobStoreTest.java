@@ -47,7 +47,7 @@ class BlobStoreTest {
                         throw error.getCause();
                     }
                 });
-        store = new BlobStore(observedDisk, scheduler, 0);
+        store = new BlobStore("worker", observedDisk, scheduler, 0);
         blob = store.storeBytes(new BuildKey(1, 1).getShardName(0), CONTENTS);
     }
 

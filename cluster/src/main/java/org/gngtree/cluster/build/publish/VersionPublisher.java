@@ -1,6 +1,7 @@
 package org.gngtree.cluster.build.publish;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +12,11 @@ import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.BuildKey;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.query.cache.VersionLoader;
 import org.gngtree.cluster.storage.BlobReplicator;
-import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.InputChecksum;
 import org.gngtree.cluster.storage.Placement;
 import org.gngtree.core.shard.Manifest;
@@ -24,7 +25,7 @@ import org.gngtree.core.tree.UpperTree;
 /** Commits the finished shards of one build as a version, once each file has loaded on enough replicas. */
 public final class VersionPublisher {
     private final NodeContext node;
-    private final BlobStore store;
+
     private final BlobReplicator replicator;
     private final VersionLoader versionLoader;
     private final Leadership leadership;
@@ -33,14 +34,13 @@ public final class VersionPublisher {
 
     public VersionPublisher(
             NodeContext node,
-            BlobStore store,
             BlobReplicator replicator,
             VersionLoader versionLoader,
             Leadership leadership,
             BuildKey key,
             FinishedShards shards) {
         this.node = node;
-        this.store = store;
+
         this.replicator = replicator;
         this.versionLoader = versionLoader;
         this.leadership = leadership;
@@ -51,10 +51,14 @@ public final class VersionPublisher {
     /** Publishes the version and returns true, or starts to restore the shards that lack replicas and returns false. */
     public boolean tryPublishVersion(UpperTree tree, InputChecksum inputChecksum) {
         Manifest manifest = createManifest(tree, inputChecksum);
-        Blob manifestBlob = replicator.replicateLocalBlob(store.storeBytes(key.getManifestName(), manifest.toBytes()));
+        Blob manifestBlob = replicator.replicateBytes(key.getManifestName(), manifest.toBytes());
         List<Blob> shardBlobs = shards.listBlobs();
-        Confirmations confirmations = new Confirmations(versionLoader.loadVersion(manifestBlob, shardBlobs));
-        Placement placement = replicator.getPlacement(node.getCatalog());
+        Map<String, Set<String>> blobNamesByNode = new HashMap<>(versionLoader.loadVersion(manifestBlob, shardBlobs));
+        Catalog catalog = leadership.getCatalog();
+        // The operator may stop a draining worker at any time, because its blob count omits uncommitted index files.
+        blobNamesByNode.keySet().retainAll(Set.copyOf(catalog.listAcceptingWorkers()));
+        Confirmations confirmations = new Confirmations(blobNamesByNode);
+        Placement placement = replicator.getPlacement(catalog);
         List<Blob> confirmedShards =
                 shardBlobs.stream().map(confirmations::keepConfirmedReplicas).toList();
         List<Blob> deficientShards = confirmedShards.stream()

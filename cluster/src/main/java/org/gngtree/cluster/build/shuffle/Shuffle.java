@@ -83,7 +83,7 @@ public final class Shuffle {
         List<Integer> indexes = IntStream.range(0, plan.getShardCount()).boxed().toList();
         return indexes.stream()
                 .map(TaskDispatcher.assignTasks(
-                        indexes, plan::getRowCount, node.peers().listAvailableWorkers())::get)
+                        indexes, plan::getRowCount, node.peers().listTargetWorkers())::get)
                 .toList();
     }
 }

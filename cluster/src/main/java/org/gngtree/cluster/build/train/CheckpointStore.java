@@ -10,20 +10,19 @@ import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobReplicator;
-import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.core.tree.UpperTree;
 
 /** Stores and loads the upper trees from which a new leader resumes. A checkpoint only saves time, so nothing fails with it. */
 public final class CheckpointStore {
     private final Scheduler scheduler;
-    private final BlobStore store;
+
     private final BlobTransfer transfer;
     private final BlobReplicator replicator;
 
-    public CheckpointStore(Scheduler scheduler, BlobStore store, BlobTransfer transfer, BlobReplicator replicator) {
+    public CheckpointStore(Scheduler scheduler, BlobTransfer transfer, BlobReplicator replicator) {
         this.scheduler = scheduler;
-        this.store = store;
+
         this.transfer = transfer;
         this.replicator = replicator;
     }
@@ -40,8 +39,8 @@ public final class CheckpointStore {
     void saveInBackground(Leadership leadership, BuildKey key, UpperTree tree) {
         int levelCount = tree.getLevels().size();
         scheduler.startThread(() -> Tasks.tryAction("Saving a checkpoint", () -> {
-            Blob local = store.storeBytes(key.getCheckpointName(levelCount), tree.toBytes());
-            Build.Checkpoint checkpoint = new Build.Checkpoint(levelCount, replicator.replicateLocalBlob(local));
+            Blob blob = replicator.replicateBytes(key.getCheckpointName(levelCount), tree.toBytes());
+            Build.Checkpoint checkpoint = new Build.Checkpoint(levelCount, blob);
             leadership.commitCommand(new BuildCommands.SaveCheckpoint(key.id(), checkpoint));
         }));
     }

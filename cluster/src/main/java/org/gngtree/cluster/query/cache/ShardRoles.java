@@ -74,15 +74,21 @@ public final class ShardRoles {
                 .indexOf(node.getName());
     }
 
-    /** Returns whether the catalog lists this worker first for shard {@code name} of a latest version with row files. */
+    /** Returns whether shard {@code name} belongs to a latest version whose plan gives this replica a row file. */
     boolean needsRowFile(String name) {
         Catalog catalog = node.getCatalog();
         Blob blob = catalog.blobs().get(name);
-        return blob != null
-                && blob.replicas().indexOf(node.getName()) == 0
+        int replicaIndex = blob == null ? -1 : blob.replicas().indexOf(node.getName());
+        return replicaIndex >= 0
                 && findLatestVersion(catalog, name)
                         .filter(version -> usesRowFiles(catalog, version))
+                        .filter(version -> replicaIndex == 0 || isBuiltOnEachReplica(catalog, version))
                         .isPresent();
+    }
+
+    private static boolean isBuiltOnEachReplica(Catalog catalog, Version version) {
+        return catalog.requireBuild(version.buildId()).specification().plan().replication()
+                == ExecutionPlan.Replication.BUILD_ON_EACH;
     }
 
     static boolean usesRowFiles(Catalog catalog, Version version) {
