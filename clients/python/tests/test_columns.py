@@ -72,6 +72,23 @@ def test_named_query_coordinates_are_matched_to_the_axes(client, new_dataset):
         new_dataset.search(create_frame(["y", "x", "w"]), 1)
 
 
+def test_digits_as_text_are_names(new_dataset):
+    assert new_dataset.import_rows(create_frame(["0", "1", "2"])).column_names == ("0", "1", "2")
+
+
+def test_list_of_series_is_matched_like_a_data_frame(client, new_dataset):
+    frame = pd.DataFrame(np.eye(3), columns=["x", "y", "z"])
+    new_dataset.import_rows(frame)
+    client.wait_for_build(new_dataset.submit_build().id)
+    rows = [row for _, row in frame[["z", "x", "y"]].iterrows()]
+
+    assert new_dataset.search(rows, 1).ids.tolist() == [[0], [1], [2]]
+    with pytest.raises(gngtree.ApiError, match="axis 0 is 'z' in the import"):
+        new_dataset.import_rows(rows)
+    with pytest.raises(ValueError, match="different column names"):
+        new_dataset.import_rows([frame.iloc[0], rows[0]])
+
+
 def test_masked_values_are_refused(new_dataset):
     rows = np.ma.masked_equal([[1.0, 2.0], [3.0, -9999.0]], -9999)
 

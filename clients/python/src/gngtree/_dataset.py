@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import check_array, round_to_float32
-from ._columns import find_axis_order, get_column_names, has_default_names
+from ._columns import ColumnNames, find_axis_order, get_column_names
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
@@ -83,15 +83,14 @@ class Dataset:
             normalize: Whether to scale each row to length 1. All imports of a dataset must agree.
             allow_rounding: Whether to accept an axis whose distinct values collapse in float32, as timestamps do.
         """
-        array, column_names = check_array("rows", rows, 2), get_column_names(rows)
+        array, column_names = check_array("rows", rows, 2), get_column_names("rows", rows)
         axis_order = None
         with suppress(NotFoundError):
             axis_order = self._fetch_axis_order("rows", column_names)
         # The cluster stores the names of the first import that has any, and refuses permuted ones.
-        if axis_order is None and has_default_names(column_names):
-            column_names = []
+        sent_names = [] if axis_order is None and column_names.are_default else list(column_names.texts)
         snapshot = self._generations.get_snapshot()
-        options = ImportOptions(file_name, column_names, normalize, allow_rounding)
+        options = ImportOptions(file_name, sent_names, normalize, allow_rounding)
         status = import_rows(self._caller, self._path, array, labels, options)
         self._generations.record_reply(self.name, status.generation, snapshot)
         return status
@@ -209,13 +208,13 @@ class Dataset:
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return np.array(reply["vector"], dtype=np.float32)
 
-    def _fetch_axis_order(self, name: str, column_names: list[str]) -> list[int] | None:
-        return find_axis_order(name, column_names, self.get_status().column_names) if column_names else None
+    def _fetch_axis_order(self, name: str, column_names: ColumnNames) -> list[int] | None:
+        return find_axis_order(name, column_names, self.get_status().column_names) if column_names.texts else None
 
     def _convert_coordinates(self, name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[np.float32]:
         """Returns the coordinates of queries in the order of the dataset's axes."""
         array = round_to_float32(name, check_array(name, values, *allowed_axis_counts))
-        axis_order = self._fetch_axis_order(name, get_column_names(values))
+        axis_order = self._fetch_axis_order(name, get_column_names(name, values))
         return array if axis_order is None else array[..., axis_order]
 
     def _encode_vector(self, name: str, values: ArrayLike) -> list[float]:
