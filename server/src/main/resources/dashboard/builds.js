@@ -10,12 +10,17 @@ const MAX_FINISHED_BUILD_COUNT = 50;
 const MIN_SHOWN_WAIT_SECONDS = 0.5;
 
 let builds = [];
+let hasReply = false;
 let selectedBuildId = null;
 
 /** Prefers the build that makes progress to those that have yielded to it. */
 function findRunningBuild(builds) {
   const running = builds.filter((build) => build.state === 'running');
   return running.find((build) => !build.waiting_reason) ?? running[0];
+}
+
+export function hasListedBuilds() {
+  return hasReply;
 }
 
 /** Returns the build that the user selected, or else the running one, or else the latest committed one. */
@@ -27,10 +32,11 @@ export function getSelectedBuild() {
 
 export async function refreshBuilds() {
   ({ builds } = await callApi('builds'));
+  hasReply = true;
   renderBuilds();
   const running = findRunningBuild(builds);
   const queued = builds.filter((build) => build.state === 'queued');
-  setContent('queue-summary', `${running ? 1 : 0} running, ${queued.length} queued`);
+  setContent('queue-summary', `${builds.filter((build) => build.state === 'running').length} running, ${queued.length} queued`);
   const tiles = [createActivityTile(running, queued), createFailureTile()].filter(Boolean);
   return tiles.length > 0 ? tiles : [['Build', 'idle']];
 }

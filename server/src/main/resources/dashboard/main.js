@@ -7,15 +7,20 @@ import { createElement, getElement, setContent, showMessage } from './dom.js';
 import { refreshLatency } from './latency.js';
 import { refreshNodes } from './nodes.js';
 import { refreshTimeline } from './timeline.js';
+import { refreshTree } from './tree.js';
 
-/** A refresh function may return summary tiles, each as [title, value, tone]. `id` is an element in the panel's card. */
+/**
+ * A refresh function may return summary tiles, each as [title, value, tone]. `id` is an element in the panel's card, and
+ * `dependentIds` are elements in the other cards that show its data.
+ */
 const PANELS = [
-  { id: 'nodes', refresh: refreshNodes, intervalMillis: 3000, needsAdmin: true },
-  { id: 'builds', refresh: refreshBuilds, intervalMillis: 1000, needsAdmin: true },
-  { id: 'schedules', refresh: refreshSchedules, intervalMillis: 5000, needsAdmin: true },
+  { id: 'nodes', refresh: refreshNodes, intervalMillis: 3000, needsAdmin: true, needsLeader: true },
+  { id: 'builds', refresh: refreshBuilds, intervalMillis: 1000, needsAdmin: true, needsLeader: true, dependentIds: ['timeline'] },
+  { id: 'schedules', refresh: refreshSchedules, intervalMillis: 5000, needsAdmin: true, needsLeader: true },
   { id: 'latency', refresh: refreshLatency, intervalMillis: 3000, needsAdmin: true },
-  { id: 'timeline', refresh: refreshTimeline, intervalMillis: 500, needsAdmin: true },
-  { id: 'datasets', refresh: refreshDatasets, intervalMillis: 3000, needsAdmin: false },
+  { id: 'timeline', refresh: refreshTimeline, intervalMillis: 500, needsAdmin: true, needsLeader: true },
+  { id: 'datasets', refresh: refreshDatasets, intervalMillis: 3000, needsLeader: true, dependentIds: ['tree-map', 'query-form'] },
+  { id: 'tree-map', refresh: refreshTree, intervalMillis: 3000 },
 ];
 const RETRY_MILLIS = 2000;
 
@@ -42,11 +47,19 @@ function renderSummary() {
   setContent('summary', ...PANELS.flatMap(({ tiles = [], problem }) => tiles.map(([title, value, tone = '']) =>
     createElement('div', { className: `card ${problem ? 'stale' : tone}` },
       createElement('span', { className: 'muted' }, title), createElement('strong', {}, value)))));
-  for (const [card, panels] of Map.groupBy(PANELS, (panel) => getElement(panel.id).closest('.card'))) {
-    card.classList.toggle('stale', panels.some((panel) => panel.problem));
-  }
+  const findCards = (panels) => panels.flatMap(({ id, dependentIds = [] }) => [id, ...dependentIds]).map((id) => getElement(id).closest('.card'));
+  const staleCards = findCards(PANELS.filter((panel) => panel.problem));
+  findCards(PANELS).forEach((card) => card.classList.toggle('stale', staleCards.includes(card)));
   const problem = PANELS.find((panel) => panel.problem)?.problem;
   showMessage('alert', problem ? `The grey panels are out of date: ${problem}` : '');
+}
+
+/**
+ * Without a leader each request waits for seconds. All windows share six connections to the node, so they retry one panel
+ * at a time, which leaves connections for searches.
+ */
+function refreshPanel(panel) {
+  return panel.problem && panel.needsLeader ? navigator.locks.request('gngtree.retry', panel.refresh) : panel.refresh();
 }
 
 /** Polls until the token is refused. A hidden tab sends no requests. */
@@ -54,7 +67,7 @@ async function pollPanel(panel) {
   for (;;) {
     if (!document.hidden) {
       try {
-        panel.tiles = await awaitReply(panel.refresh(), () => {
+        panel.tiles = await awaitReply(refreshPanel(panel), () => {
           panel.problem ??= OVERDUE_MESSAGE;
           renderSummary();
         });

@@ -3,7 +3,7 @@
 import { callApi, getDatasetPath } from './api.js';
 import { createElement, createErrorNotice, createNote, createTable, getElement, setContent, showMessage } from './dom.js';
 import { formatCount, formatSeconds } from './format.js';
-import { parseNumber, parseVector } from './vector.js';
+import { parseScalar, parseVector } from './vector.js';
 
 /** The most hits that the page requests for a range query, and lists for any query. */
 const MAX_HIT_COUNT = 1000;
@@ -52,7 +52,8 @@ function readVector(name) {
   const values = parseVector(name, fields[name].value);
   if (target.dimension !== undefined && values.length !== target.dimension) {
     const preview = values.slice(0, PREVIEW_VALUE_COUNT).join(', ') + (values.length > PREVIEW_VALUE_COUNT ? ', …' : '');
-    throw new Error(`${name} [${preview}] has dimension ${values.length}, but ${target.dataset} has dimension ${target.dimension}`);
+    const advice = target.dimension === 1 && /\d,\d/.test(fields[name].value) ? '; a single comma separates values, so write a decimal point' : '';
+    throw new Error(`${name} [${preview}] has dimension ${values.length}, but ${target.dataset} has dimension ${target.dimension}${advice}`);
   }
   return values;
 }
@@ -67,10 +68,19 @@ function readQuery() {
     case 'knn':
       return { ...query, vector: readVector('vector'), k: fields.k.valueAsNumber };
     case 'radius':
-      return { ...query, vector: readVector('vector'), radius: parseNumber('radius', fields.radius.value), limit: MAX_HIT_COUNT };
+      return { ...query, vector: readVector('vector'), radius: parseScalar('radius', fields.radius.value), limit: MAX_HIT_COUNT };
     default:
       return { ...query, lower: readVector('lower'), upper: readVector('upper'), limit: MAX_HIT_COUNT };
   }
+}
+
+/** A full page of a radius query holds the smallest ids. As many nearest neighbours are then all within the radius. */
+async function fetchAnswer(query, signal) {
+  const path = getDatasetPath(target.dataset, 'query');
+  const answer = await callApi(path, query, signal);
+  return query.type === 'radius' && answer.ids.length === query.limit
+    ? callApi(path, { type: 'knn', version: answer.version, vector: query.vector, k: query.limit }, signal)
+    : answer;
 }
 
 function renderAnswer(query, answer) {
@@ -82,7 +92,7 @@ function renderAnswer(query, answer) {
   ].filter(Boolean);
   const notes = [
     `${formatCount(ids.length)} hits from version ${answer.version} in ${formatSeconds(answer.elapsed_seconds)}.`,
-    ids.length === query.limit && 'These are the hits with the smallest ids; there may be more.',
+    ids.length === query.limit && `These are the ${query.type === 'radius' ? 'nearest hits' : 'hits with the smallest ids'}; there may be more.`,
     ids.length > MAX_HIT_COUNT && `The first ${formatCount(MAX_HIT_COUNT)} are listed.`,
   ].filter(Boolean);
   setContent('answer', createNote(notes.join(' ')),
@@ -97,7 +107,7 @@ async function submitQuery(event) {
   setContent('answer', createNote('Searching…'));
   try {
     const query = readQuery();
-    const answer = await callApi(getDatasetPath(target.dataset, 'query'), query, signal);
+    const answer = await fetchAnswer(query, signal);
     signal.throwIfAborted();
     search.version = answer.version;
     renderAnswer(query, answer);
@@ -130,5 +140,7 @@ fields.type.onchange = () => {
   discardAnswer();
   showFieldsOfType();
 };
+// A browser restores the type after a navigation, without a change event.
+window.addEventListener('pageshow', showFieldsOfType);
 getElement('random-query').onclick = fillRandomValues;
 showFieldsOfType();

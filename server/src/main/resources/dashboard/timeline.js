@@ -1,7 +1,7 @@
 // The tasks of each worker during the selected build. Rows shrink to 2 pixels, so that 400 workers fit on one screen.
 
 import { callApi } from './api.js';
-import { getSelectedBuild } from './builds.js';
+import { getSelectedBuild, hasListedBuilds } from './builds.js';
 import { createElement, getElement, setContent, showMessage } from './dom.js';
 import { compareNames, formatSeconds, sumValues } from './format.js';
 import { classifyWorkers, describeMissingData, describeStragglers, getStep } from './stragglers.js';
@@ -28,21 +28,38 @@ const EMPTY_PROFILE = { phases: [], nodes: [], incomplete_workers: [] };
 const MIN_REFRESH_MILLIS = 2000;
 const REFRESH_MILLIS_PER_WORKER = 50;
 
+/** An incomplete profile is requested again at doubling intervals up to this, since an unreachable worker may return. */
+const MAX_RETRY_MILLIS = 60_000;
+
 const canvas = getElement('timeline');
 const tooltip = getElement('timeline-tooltip');
 const order = getElement('timeline-order');
 
-let loaded = { key: null, time: 0 };
+/** The profile on display: when it was last requested, and when it was first requested for this `key`. */
+let loaded = { key: null, time: 0, firstTime: 0 };
 let model = createModel(EMPTY_PROFILE);
 
 export async function refreshTimeline() {
+  if (!hasListedBuilds()) {
+    return;
+  }
   const build = getSelectedBuild();
   const key = `${build?.id}/${build?.state}`;
-  const refreshMillis = Math.max(MIN_REFRESH_MILLIS, REFRESH_MILLIS_PER_WORKER * model.workers.length);
-  if (key !== loaded.key || (build?.state === 'running' && performance.now() - loaded.time > refreshMillis)) {
+  if (key !== loaded.key || performance.now() - loaded.time > getRefreshMillis(build)) {
     renderProfile(build, build ? await callApi(`builds/${build.id}/profile`) : EMPTY_PROFILE);
-    loaded = { key, time: performance.now() };
+    const time = performance.now();
+    loaded = { key, time, firstTime: key === loaded.key ? loaded.firstTime : time };
   }
+}
+
+function getRefreshMillis(build) {
+  const runningMillis = Math.max(MIN_REFRESH_MILLIS, REFRESH_MILLIS_PER_WORKER * model.workers.length);
+  if (build?.state === 'running') {
+    return runningMillis;
+  }
+  return model.workers.some((worker) => worker.isIncomplete)
+    ? Math.max(runningMillis, Math.min(MAX_RETRY_MILLIS, loaded.time - loaded.firstTime))
+    : Infinity;
 }
 
 function renderProfile(build, profile) {

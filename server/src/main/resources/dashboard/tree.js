@@ -9,53 +9,100 @@ const MIN_CAPTION_HEIGHT = 24;
 
 const map = getElement('tree-map');
 
+/** A browser opens six connections to a node, and the other panels need theirs. */
+const CHILD_REQUEST_COUNT = 2;
+
 /** Identifies the version on display. */
 let shownKey = null;
-let hasFailed = false;
-let latestRequestNumber = 0;
+
+/** The requested tree node: its `target`, its `path`, the `controller` that aborts its requests, the promise `loading`, and then its `node`. */
+let view = null;
 
 /** Shows the root of the version that datasets.js has selected, unless that version is on display. */
 export function showTree(target) {
   const key = target.problem ?? `${target.dataset}/${target.version}/${target.tree_digest}`;
-  const isChanged = key !== shownKey;
-  if (isChanged) {
-    shownKey = key;
-    latestRequestNumber++;
-    setContent('tree-title', target.problem ?? `${target.dataset}, version ${target.version}. Area shows rows; click a tile to descend.`);
-    setContent('tree-path');
-    setContent('tree-map', target.problem ? null : createNote('Loading…'));
-    setContent('tree-details');
+  if (key === shownKey) {
+    return;
   }
-  if ((isChanged || hasFailed) && !target.problem) {
+  shownKey = key;
+  view?.controller.abort();
+  view = null;
+  setContent('tree-title', target.problem ?? `${target.dataset}, version ${target.version}. Area shows rows; click a tile to descend.`);
+  setContent('tree-path');
+  setContent('tree-map', target.problem ? null : createNote('Loading…'));
+  setContent('tree-details');
+  if (!target.problem) {
     showNode(target, []);
   }
 }
 
-function fetchNode(target, path) {
-  return callApi(getDatasetPath(target.dataset, `tree?version=${target.version}&path=${path.join('.')}`));
-}
-
-async function showNode(target, path) {
-  const requestNumber = ++latestRequestNumber;
-  hasFailed = false;
-  try {
-    const node = await fetchNode(target, path);
-    // A child whose shard is unreachable is drawn undivided.
-    const children = await Promise.all(node.children.map((child) =>
-      (child.leaf ? null : fetchNode(target, [...path, child.index]).catch(() => null))));
-    if (requestNumber === latestRequestNumber) {
-      renderNode(target, path, node, children);
-    }
-  } catch (error) {
-    if (requestNumber === latestRequestNumber) {
-      hasFailed = true;
-      setContent('tree-details');
-      setContent('tree-map', createErrorNotice(error));
+/** Waits for a pending request, repeats a failed one, or reads the workers of the shown node again, since they can change. */
+export async function refreshTree() {
+  const current = view;
+  if (current === null) {
+    return;
+  }
+  await current.loading;
+  if (current !== view) {
+    return;
+  }
+  if (current.node === undefined) {
+    await showNode(current.target, current.path);
+  } else if (current.node.workers) {
+    try {
+      renderDetails(await fetchNode(current, current.path));
+    } catch (error) {
+      if (current === view) {
+        throw error;
+      }
     }
   }
 }
 
-function renderNode(target, path, node, childNodes) {
+async function fetchNode({ target, controller }, path) {
+  const node = await callApi(getDatasetPath(target.dataset, `tree?version=${target.version}&path=${path.join('.')}`), undefined, controller.signal);
+  controller.signal.throwIfAborted();
+  return node;
+}
+
+function showNode(target, path) {
+  view?.controller.abort();
+  view = { target, path, controller: new AbortController() };
+  view.loading = loadNode(view);
+  return view.loading;
+}
+
+async function loadNode(current) {
+  try {
+    current.node = await fetchNode(current, current.path);
+  } catch (error) {
+    if (current === view) {
+      setContent('tree-details');
+      setContent('tree-map', createErrorNotice(error));
+    }
+    return;
+  }
+  const childNodes = [];
+  renderNode(current, childNodes);
+  renderDetails(current.node);
+  const children = current.node.children.entries();
+  for (let count = 0; count < CHILD_REQUEST_COUNT; count++) {
+    loadChildren(current, children, childNodes);
+  }
+}
+
+/** Divides the tiles of the `children` that no other call takes. A child whose shard is unreachable stays undivided. */
+async function loadChildren(current, children, childNodes) {
+  for (const [position, child] of children) {
+    childNodes[position] = child.leaf ? null : await fetchNode(current, [...current.path, child.index]).catch(() => null);
+    if (current !== view) {
+      return;
+    }
+    renderNode(current, childNodes);
+  }
+}
+
+function renderNode({ target, path, node }, childNodes) {
   setContent('tree-path', createLink('root', () => showNode(target, [])), ...path.flatMap((index, depth) =>
     ['›', createLink(`child ${index}`, () => showNode(target, path.slice(0, depth + 1)))]));
   const children = node.children.map((child, position) => ({ ...child, children: childNodes[position]?.children ?? [] }));
@@ -63,6 +110,9 @@ function renderNode(target, path, node, childNodes) {
   const tiles = layOutTiles(children, bounds).map((tile) =>
     createTile(tile, bounds, () => showNode(target, [...path, tile.child.index])));
   setContent('tree-map', ...(tiles.length > 0 ? tiles : [createElement('p', { className: 'leaf' }, 'This node is a leaf.')]));
+}
+
+function renderDetails(node) {
   setContent('tree-details', [
     `${formatCount(node.row_count)} rows`,
     node.children.length > 0 && `${node.children.length} children`,

@@ -57,6 +57,29 @@ class StatusReportsTest {
     }
 
     @Test
+    void profileOmitsALaterRepair() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(1000, false);
+            long buildId = scripted.builds.submitBuild(scripted.dataset);
+            scripted.builds.awaitBuild(buildId);
+            scripted.client.sleep(Duration.ofSeconds(30));
+            double endSeconds = getLastSpanEndSeconds(buildId);
+
+            String indexName =
+                    scripted.cluster.getCommittedCatalog().getBuildKey(buildId).getIndexName(0);
+            scripted.listHolders(scripted.cluster.getCommittedCatalog().requireBlob(indexName))
+                    .forEach(worker -> worker.getMachine()
+                            .getDisk()
+                            .getFiles()
+                            .get(indexName)
+                            .truncateContents(0));
+            scripted.convergence.awaitStorage();
+
+            assertThat(getLastSpanEndSeconds(buildId)).isLessThan(endSeconds + 1);
+        });
+    }
+
+    @Test
     void profileIncludesUnfinishedTasks() {
         scripted.runScenario(() -> {
             long buildId = startSlowBuild();

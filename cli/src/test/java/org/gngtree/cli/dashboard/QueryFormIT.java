@@ -5,7 +5,9 @@ import static org.gngtree.cli.dashboard.ScriptedApi.formatAnswer;
 import static org.gngtree.cli.dashboard.ScriptedApi.formatDataset;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ErrorCode;
 import org.junit.jupiter.api.DynamicTest;
@@ -153,6 +155,10 @@ class QueryFormIT extends DashboardFixture {
                         "5,0E-01\n-1,25",
                         "\"0,5\",\"-1,25\"",
                         "0.5,-1.25,",
+                        "0.5,\n-1.25",
+                        "(0.5, -1.25)",
+                        "[\n\t\t0.5,\n\t\t-1.25\n]",
+                        "0,500\t-1,250",
                         "[[ 0.5  \u22121.25]]",
                         "array([ 0.5 ,\n       -1.25], shape=(2,), dtype=float32)",
                         "[np.float32(0.5), np.float32(-1.25)]",
@@ -172,6 +178,14 @@ class QueryFormIT extends DashboardFixture {
                 createRefusalTest("0,5;1,25", "vector [0.5, 1.25] has dimension 2, but prints has dimension 4"),
                 createRefusalTest("0,5, 1,25", "a comma in '0,5,' may be a decimal comma or a separator"),
                 createRefusalTest("1.234,5;2;3", "a comma in '1.234,5' may be a decimal comma or a separator"),
+                createRefusalTest("1,234\t5,678\t1\t2", "may be a decimal comma or a thousands separator"),
+                createRefusalTest(
+                        "1200,3400\n560,780\n1,2\n3,4", "a number with a decimal comma or one of several rows"),
+                createRefusalTest("1\t2\n3\t4", "vector has several rows"),
+                createRefusalTest("1.5,2\n3,4.5", "vector has several rows"),
+                createRefusalTest("(1, 2), (3, 4)", "vector has several rows"),
+                createRefusalTest("1\t\t2\t3\t4", "vector has an empty cell"),
+                createRefusalTest("(0.50)\t1.25\t(2.00)\t0.10", "'(0.50)' may be negative"),
                 createRefusalTest("1,2,,3,4", "vector has no value at index 2"),
                 createRefusalTest("[[1, 2], [3, 4]]", "vector has several rows"),
                 createRefusalTest("[1, 2, ..., 3, 4]", "vector is abbreviated"));
@@ -184,6 +198,67 @@ class QueryFormIT extends DashboardFixture {
         browser.typeText("[name=radius]", "0,25");
         searchVector("1 2", "from version 1");
         assertThat(api.queries.getLast().request().radius()).isEqualTo(0.25);
+    }
+
+    @Test
+    void refusesARadiusThatMayHaveAThousandsSeparator() throws InterruptedException {
+        openForm();
+        browser.selectOption("radius");
+        browser.typeText("[name=radius]", "1,000");
+        searchVector("1 2", "may be a decimal comma or a thousands separator");
+        assertThat(api.queries).isEmpty();
+    }
+
+    @Test
+    void explainsADecimalCommaInOneDimension() throws InterruptedException {
+        api.setDatasets(formatDataset("prints", 1, 1));
+        openForm();
+        searchVector("0,5", "write a decimal point");
+    }
+
+    @Test
+    void listsTheNearestHitsOfALargeRadius() throws InterruptedException {
+        List<Integer> ids = IntStream.range(0, 1000).boxed().toList();
+        api.setReply("runQuery", "{version: 4, ids: %s, squared_distances: %s}".formatted(ids, ids));
+        openForm();
+        browser.selectOption("radius");
+        searchVector("1 2", "These are the nearest hits");
+        assertThat(api.queries.getLast().request())
+                .extracting("type", "k", "version")
+                .containsExactly("knn", 1000, 4L);
+    }
+
+    @Test
+    void showsTheFieldsOfTheTypeThatTheBrowserRestores() throws InterruptedException {
+        openForm();
+        browser.selectOption("radius");
+        // A held lock keeps the page out of the back/forward cache.
+        browser.runScript(
+                "return new Promise((resolve) => navigator.locks.request('test', () => new Promise(() => resolve())))");
+        browser.openPage(getEndpoint() + "/health");
+        browser.runScript("history.back()");
+        browser.awaitText("#tree-details", "10 rows");
+        assertThat(browser.runScript("return document.querySelector('[name=type]').value"))
+                .isEqualTo("radius");
+        assertThat(browser.isVisible("[name=radius]")).isTrue();
+        assertThat(browser.isVisible("[name=k]")).isFalse();
+    }
+
+    /** The script holds two of the browser's six connections, as another window would. */
+    @Test
+    void searchesWhileThePanelsWaitForALeader() throws InterruptedException {
+        List<String> methodNames = List.of("getClusterStatus", "listBuilds", "listSchedules", "listDatasets");
+        openForm();
+        methodNames.forEach(name -> api.setError(name, ErrorCode.UNAVAILABLE, "no leader"));
+        for (String panel : List.of("nodes", "builds", "datasets")) {
+            refreshUntil(".stale #" + panel, "");
+        }
+        methodNames.forEach(api::deferReply);
+        api.deferReply("listImports");
+        browser.runScript("""
+                document.dispatchEvent(new Event('visibilitychange'));
+                ['', '?'].forEach((suffix) => fetch('v1/imports' + suffix, { cache: 'no-store' }).catch(() => null));""");
+        searchVector("1 2", "from version 1");
     }
 
     private DynamicTest createRefusalTest(String text, String expectedMessage) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.gngtree.api.ErrorCode;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -87,6 +88,69 @@ class StatusPanelsIT extends DashboardFixture {
         status.complete("{nodes: [" + formatWorker("worker-0", "alive: true") + "]}");
         browser.awaitText("#summary .good", "Workers up");
         assertThat(browser.isVisible("#alert")).isFalse();
+    }
+
+    @Test
+    void marksThePanelsThatShowTheDataOfAFailedRequest() throws InterruptedException {
+        api.setBuilds(formatBuild(1, "prints", COMMITTED));
+        openDashboard();
+        browser.awaitText("#tree-details", "10 rows");
+        api.setError("listDatasets", ErrorCode.UNAVAILABLE, "no leader");
+        api.setError("listBuilds", ErrorCode.UNAVAILABLE, "no leader");
+        for (String title : List.of("#query-title", "#tree-title", "#timeline-title")) {
+            refreshUntil(".stale " + title, "prints");
+        }
+    }
+
+    @Test
+    void saysNothingAboutBuildsThatItCouldNotList() throws InterruptedException {
+        api.setError("listBuilds", ErrorCode.UNAVAILABLE, "no leader");
+        openDashboard();
+        browser.awaitText("#alert", "no leader");
+        assertThat(browser.listTexts("#stragglers")).containsExactly("");
+    }
+
+    @Test
+    void countsEveryRunningBuild() throws InterruptedException {
+        api.setBuilds(formatBuild(1, "prints", RUNNING + 0.25), formatBuild(2, "textures", RUNNING + 0.5));
+        openDashboard();
+        browser.awaitText("#queue-summary", "2 running, 0 queued");
+    }
+
+    @Test
+    void followsTheWorkersOfTheShownShard() throws InterruptedException {
+        String treeNode = "{row_count: 10, shard: 0, workers: ['%s'], children: []}";
+        api.setReply("getTreeNode", treeNode.formatted("worker-0"));
+        openDashboard();
+        browser.awaitText("#tree-details", "on worker-0");
+        api.setReply("getTreeNode", treeNode.formatted("worker-1"));
+        refreshUntil("#tree-details", "on worker-1");
+    }
+
+    @Test
+    void blamesOnlyTheTreeForItsUnansweredRequests() throws InterruptedException {
+        CompletableFuture<String> root = api.deferReply("getTreeNode");
+        openDashboard();
+        refreshUntil(".stale #tree-map", "Loading");
+        api.deferReply("getTreeNode");
+        root.complete("{row_count: 8, children: %s}"
+                .formatted(IntStream.range(0, 8)
+                        .mapToObj("{index: %d, row_count: 1}"::formatted)
+                        .toList()));
+
+        browser.awaitText("#tree-details", "8 children");
+        api.setBuilds(formatBuild(1, "prints", RUNNING + 0.25));
+        refreshUntil("#builds", "25%");
+    }
+
+    @Test
+    void requestsAnIncompleteProfileAgain() throws InterruptedException {
+        api.setBuilds(formatBuild(1, "prints", COMMITTED));
+        setProfile(3, index -> formatTasks(index, 5, 1), "'worker-3'");
+        openDashboard();
+        browser.awaitText("#timeline-warning", "worker-3");
+        setProfile(4, index -> formatTasks(index, 5, 1), "");
+        browser.awaitText("#stragglers", "No stragglers.");
     }
 
     @Test

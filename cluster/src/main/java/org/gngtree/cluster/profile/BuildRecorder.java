@@ -32,8 +32,11 @@ public final class BuildRecorder {
         this.creationNanoTime = node.scheduler().getNanoTime();
     }
 
-    /** Runs {@code work} and records it as a span. */
+    /** Runs {@code work} and records it as a span, unless it repairs the version of a finished build. */
     public <T> T recordSpan(long buildId, String name, Supplier<T> work) {
+        if (!node.getCatalog().isOwnerActive(buildId)) {
+            return work.get();
+        }
         long startNanoTime = node.scheduler().getNanoTime();
         Interval openSpan = new Interval(name, startNanoTime, startNanoTime);
         beginSpan(buildId, openSpan);
