@@ -56,14 +56,14 @@ class BuildQueueTest {
         });
     }
 
-    /** The restarted coordinators have no heartbeat of any worker when they find the queued build. */
+    /** The new leader has no heartbeat of any worker when it finds the queued build. */
     @Test
     void missingDiskReportsAreNoShortage() {
         scripted.runScenario(() -> {
             scripted.importer.uploadFiles(100, false);
             List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
             workers.forEach(worker -> worker.getMachine().getProcess().pauseProcess());
-            restartNodes(scripted.cluster.listNodes(node -> !node.isWorker()));
+            scripted.cluster.getLogGroup().deposeLeader();
             List<String> reasons = recordWaitingReasons();
 
             long buildId = scripted.builds.submitBuild(scripted.dataset);
