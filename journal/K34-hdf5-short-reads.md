@@ -15,3 +15,7 @@ jHDF 0.13.0 repeats a short read at the position of its first byte, so the rest 
 
 **Test.** `ShortReadTest` reads every format with at most 1, 7 and 100 bytes per read, and cut at lengths throughout the file.
 Without the fix, four HDF5 files fail the first check and two the second. `formats_hdf5_short_read` passes its six cases.
+
+**Replacing stored rows.** Tried on a cluster in which 0.3.0 had stored the 34,955 wrong rows, after its upgrade. `--skip-imported`
+skipped the file. `dataset remove-file`, an import without that option and a build left no wrong row, under new ids, and the nightly
+command then skipped the file again.

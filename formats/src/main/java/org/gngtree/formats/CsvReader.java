@@ -90,7 +90,7 @@ final class CsvReader extends RecordReader {
         int labelIndex = layout.columns().labelIndex();
         if (labelIndex >= 0) {
             String label = labelIndex < fields.size() ? CsvRecords.stripLabel(fields.get(labelIndex)) : "";
-            if (label.indexOf('\ufffd') >= 0) {
+            if (!label.isEmpty() && records.isMalformed(fields.get(labelIndex))) {
                 throw createRowError("has the label " + DecimalNumbers.quoteText(label)
                         + ", which is not valid UTF-8; save the file as CSV UTF-8");
             }

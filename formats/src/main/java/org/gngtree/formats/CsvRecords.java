@@ -9,10 +9,13 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The records of delimited text that have at least one non-blank field. */
 final class CsvRecords implements Closeable {
@@ -22,33 +25,48 @@ final class CsvRecords implements Closeable {
     /** A noncharacter, which text does not contain. */
     private static final char NO_QUOTE = '\uffff';
 
+    /** Another noncharacter, which tells malformed bytes from a U+FFFD that the file holds. */
+    private static final char MALFORMED_MARK = '\ufffe';
+
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
     private final char separator;
     private final Map<Integer, Long> blankLinesByFieldCount = new HashMap<>();
+    private final Set<String> malformedFields = new HashSet<>();
     private List<String> writtenFields = List.of();
     private long lastQuotedLine;
     private long lineNumber;
 
-    CsvRecords(InputStream input, char separator, ReadOptions options) {
+    CsvRecords(InputStream input, char separator, ReadOptions options) throws IOException {
+        Reader text;
+        try {
+            text = TextInput.openReader(input, MALFORMED_MARK);
+        } catch (IOException exception) {
+            input.close();
+            throw exception;
+        }
         this.separator = separator;
         FieldModifier quoteObserver = new FieldModifier() {
             @Override
             public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
                 lastQuotedLine = isQuoted ? startingLineNumber : lastQuotedLine;
-                return field;
+                if (field.indexOf(MALFORMED_MARK) < 0) {
+                    return field;
+                }
+                String replaced = field.replace(MALFORMED_MARK, '\ufffd');
+                malformedFields.add(replaced);
+                return replaced;
             }
         };
         reader = CsvReader.builder()
                 .skipEmptyLines(false)
                 .fieldSeparator(separator)
                 .quoteCharacter(Boolean.FALSE.equals(options.hasQuotes()) ? NO_QUOTE : '"')
-                .detectBomHeader(true)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 .trimWhitespacesAroundQuotes(separator != ' ' && separator != '\t')
-                .build(CsvRecordHandler.of(handler -> handler.fieldModifier(quoteObserver)), input);
+                .build(CsvRecordHandler.of(handler -> handler.fieldModifier(quoteObserver)), text);
         records = reader.iterator();
     }
 
@@ -82,6 +100,7 @@ final class CsvRecords implements Closeable {
      */
     List<String> readRecord() {
         blankLinesByFieldCount.clear();
+        malformedFields.clear();
         while (records.hasNext()) {
             CsvRecord next = records.next();
             lineNumber = next.getStartingLineNumber();
@@ -118,6 +137,11 @@ final class CsvRecords implements Closeable {
     /** Returns whether the last record has a field in quotes. */
     boolean hasQuotedField() {
         return lastQuotedLine == lineNumber;
+    }
+
+    /** Returns whether {@code field} of the last record had bytes that are invalid in the file's encoding. */
+    boolean isMalformed(String field) {
+        return malformedFields.contains(field);
     }
 
     long getLineNumber() {

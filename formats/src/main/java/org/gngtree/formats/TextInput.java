@@ -3,9 +3,16 @@ package org.gngtree.formats;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.channels.Channels;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
 import java.util.Locale;
+import java.util.Objects;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.TaggedInputStream;
 import org.gngtree.formats.storage.InputFile;
@@ -38,6 +45,25 @@ final class TextInput {
             stream.close();
             throw translateFailure(input, source, exception);
         }
+    }
+
+    /** Decodes UTF-8 or the encoding of a byte order mark. {@code replacement} stands for each malformed sequence. */
+    static Reader openReader(InputStream input, char replacement) throws IOException {
+        BOMInputStream stream = BOMInputStream.builder()
+                .setInputStream(input)
+                .setByteOrderMarks(
+                        ByteOrderMark.UTF_8,
+                        ByteOrderMark.UTF_16LE,
+                        ByteOrderMark.UTF_16BE,
+                        ByteOrderMark.UTF_32LE,
+                        ByteOrderMark.UTF_32BE)
+                .get();
+        return new InputStreamReader(
+                stream,
+                Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"))
+                        .newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .replaceWith(String.valueOf(replacement)));
     }
 
     /** Spark and Hadoop write a file for an empty partition too. Any other empty file suggests a failed export. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,6 +61,23 @@ class RareFormsTest {
         Path file = Files.writeString(directory.resolve("a.csv"), "name,x\n\u00a0 a\u00a0b\u00a0,0.5\n\u00a0,1.5\n");
 
         assertThat(readLabels(file, "name")).containsExactly("a\u00a0b", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+    void csvLabelMayHoldTheReplacementCharacter(Charset charset) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "\ufeffname,x\na\ufffd,0.5\n", charset);
+
+        assertThat(readLabels(file, "name")).containsExactly("a\ufffd");
+    }
+
+    @Test
+    void refusesMalformedBytesOnlyInACsvLabel() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("a.csv"), "name,city,x\na,Besançon,[0.5]\n", StandardCharsets.ISO_8859_1);
+
+        assertThat(readLabels(file, "name")).containsExactly("a");
+        assertThatThrownBy(() -> readLabels(file, "city")).hasMessageContainingAll("row 0 ", "not valid UTF-8");
     }
 
     @Test
