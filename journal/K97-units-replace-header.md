@@ -14,6 +14,7 @@ until `--vector-column` names the columns. Comments, space-separated lines and t
 **Same kind.** A row of a headerless file is refused if it has a value in a leading column that was empty in the sample; that axis used to be lost.
 
 **Cost.** Files with two lines of names are refused. A dataset that has recorded units as its column names keeps them, and reads later files by position.
-In the first file of a dataset, a comment or space-separated line below the header that has one word per column, and no unit, still replaces the header.
+In the first file of a dataset, a comment below a commented header, or a line below a space-separated one, still replaces it if it has one word per column
+and no units. Such a file has the same form as one with a title above its header (`findsCommentedHeaderAboveAnotherComment`, expected to fail).
 
 **Tests.** In `TextRowsTest`: `findsTheHeaderAmongTitlesUnitsAndComments`, `namesOfTheDatasetIdentifyTheHeader` and `refusesTextWithTheCause`.

@@ -220,6 +220,14 @@ class TextRowsTest {
         assertThat(readValues("0,34\n1,25\n2,5\n", null)).containsExactly(0.34f, 1.25f, 2.5f);
     }
 
+    @Test
+    @ExpectedToFail("K97: of two comments with one word per column, either can be the title")
+    void findsCommentedHeaderAboveAnotherComment() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "# x y\n# checked twice\n1.5 2\n");
+
+        assertThat(SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames()).containsExactly("x", "y");
+    }
+
     private long countRows(String secondName, String firstText, String secondText, String labelColumn)
             throws IOException {
         List<InputFile> inputs = new ArrayList<>();

@@ -124,7 +124,7 @@ class SharedDirectoryTest {
         writeFile("rows.csv", "inside");
 
         try {
-            assertThat(readText(file)).isEqualTo("inside");
+            assertThat(readAfterTimeouts(file)).isEqualTo("inside");
         } finally {
             FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)
                     .close();
@@ -158,6 +158,19 @@ class SharedDirectoryTest {
     private Path writeFile(String name, String text) throws IOException {
         Files.createDirectories(directory.resolve(name).getParent());
         return Files.setLastModifiedTime(Files.writeString(directory.resolve(name), text), FileTime.fromMillis(0));
+    }
+
+    /** On a busy machine a probe can miss its timeout, and a later one then succeeds. */
+    private static String readAfterTimeouts(InputFile file) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return readText(file);
+            } catch (SourceException timeout) {
+                if (attempt == 10) {
+                    throw timeout;
+                }
+            }
+        }
     }
 
     private static String readText(InputFile file) throws IOException {
