@@ -225,7 +225,8 @@ class TextRowsTest {
     void findsCommentedHeaderAboveAnotherComment() throws IOException {
         Path file = Files.writeString(directory.resolve("a.csv"), "# x y\n# checked twice\n1.5 2\n");
 
-        assertThat(SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames()).containsExactly("x", "y");
+        assertThat(SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames())
+                .containsExactly("x", "y");
     }
 
     private long countRows(String secondName, String firstText, String secondText, String labelColumn)
