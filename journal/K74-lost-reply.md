@@ -15,4 +15,6 @@ error is known. Repeating the request periodically would restart a verification 
 **Cost.** A lost reply is noticed after 2 minutes. A reply that a proxy holds for longer than that, after the node has
 finished, is the same to the client as a lost one, and is retried too.
 
+[K112](K112-load-balancer-long-call.md) corrects this fix for load balancers.
+
 **Tests.** `WriteRequestTest.repeatsALongCallThatTheNodeNoLongerServes`, `RequestContextTest.probeReportsWhetherARequestIsBeingServed`.

@@ -21,6 +21,9 @@ _MAX_TIMEOUT_DOUBLINGS = 3
 
 _MAX_REPORTED_ENDPOINT_COUNT = 5
 
+# A request tries this many endpoints even after its deadline, so that two faulty ones cannot hide a healthy cluster.
+_MIN_ENDPOINT_COUNT = 3
+
 
 class FailoverCaller:
     """Sends requests to one endpoint until it fails, and then to the next. Thread-safe.
@@ -67,7 +70,9 @@ class FailoverCaller:
                     if round_index == 0 and untrusted_count == endpoint_count:
                         raise ApiError("unauthenticated", error.detail) from error.__cause__
                     if reported_error is None:
-                        deadline = min(time.monotonic() + self._retry_timeout, request.deadline)
+                        deadline = time.monotonic() + self._retry_timeout
+                    if len(failure_messages) >= min(endpoint_count, _MIN_ENDPOINT_COUNT):
+                        deadline = min(deadline, request.deadline)
                     # A node's own explanation takes precedence over another node's missing reply.
                     if not isinstance(error, NoReplyError) or isinstance(reported_error, NoReplyError | None):
                         reported_error = error

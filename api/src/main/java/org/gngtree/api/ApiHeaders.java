@@ -11,7 +11,7 @@ public final class ApiHeaders {
     /** The id of another request, for which the reply then has {@link #REQUEST_ACTIVE}. */
     public static final String PROBED_REQUEST_ID = "Gngtree-Probed-Request-Id";
 
-    /** Whether the node is serving the probed request: {@code true} or {@code false}. */
+    /** {@code true} while the node serves the probed request, {@code false} once it has finished it, and absent for an unknown one. */
     public static final String REQUEST_ACTIVE = "Gngtree-Request-Active";
 
     private ApiHeaders() {}

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.ClusterApi;
@@ -171,6 +173,31 @@ class RepeatedRequestTest {
             assertThat(client.callWithRetries("generate", api -> api.generateDataset("d", request, "key"))
                             .rowCount())
                     .isEqualTo(3000);
+        });
+    }
+
+    @Test
+    void generationThatWasRefusedAtItsCommitSucceedsOnlyAsANewRequest() {
+        scripted.runUnchecked(() -> {
+            GenerateRequest request = createGeneration(3000, 3);
+            BiFunction<String, BooleanSupplier, Long> generate = (requestId, isConnected) -> client.callNode(
+                    client.drawNode(),
+                    api -> new RequestContext(requestId, null, isConnected)
+                            .callAsCurrent(() ->
+                                    api.generateDataset("d", request, "key").rowCount()));
+            assertThatThrownBy(() -> generate.apply(
+                            "first",
+                            () -> scripted.cluster
+                                    .getCommittedCatalog()
+                                    .imports()
+                                    .isEmpty()))
+                    .hasMessageContaining("closed the connection");
+            client.runWithRetries("generate", api -> api.generateDataset("d", createGeneration(100, 2), "other"));
+            assertThatThrownBy(() -> generate.apply("first", () -> true)).hasMessageContaining("has dimension 2");
+            client.runWithRetries("delete", api -> api.deleteDataset("d", "deletion"));
+
+            assertThatThrownBy(() -> generate.apply("first", () -> true)).hasMessageContaining("has dimension 2");
+            assertThat(generate.apply("second", () -> true)).isEqualTo(3000);
         });
     }
 

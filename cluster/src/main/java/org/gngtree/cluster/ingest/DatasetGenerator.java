@@ -45,6 +45,8 @@ public final class DatasetGenerator {
             GenerationRequest.class,
             Blob.class);
 
+    private static final String REFUSAL_REASON = "its commit was refused: ";
+
     private static final int DEFAULT_DIMENSION = 64;
     private static final int CHUNKS_PER_COMMAND = 256;
 
@@ -95,7 +97,7 @@ public final class DatasetGenerator {
             }
         });
         try {
-            completeImport(opened.id(), rows);
+            completeImport(clientRequest, opened.id(), rows);
             return imports.describeDataset(opened.id());
         } catch (ApiException error) {
             Import current = catalogClient.readLatest().requireImport(opened.id());
@@ -103,7 +105,9 @@ public final class DatasetGenerator {
                 // A concurrent repetition of the request has committed the import.
                 return imports.describeDataset(opened.id());
             }
-            if (error.getCode() != ErrorCode.CONFLICT || !ImportSupervisor.wasAbandoned(current)) {
+            boolean permitsNewAttempt =
+                    ImportSupervisor.wasAbandoned(current) || ImportSupervisor.hasAbortReason(current, REFUSAL_REASON);
+            if (error.getCode() != ErrorCode.CONFLICT || !permitsNewAttempt) {
                 // Any other abort is final, because a new attempt would fill the disks again.
                 throw error;
             }
@@ -114,7 +118,7 @@ public final class DatasetGenerator {
         return generateDataset(dataset, request, "generation-after-" + opened.id(), requestId);
     }
 
-    private void completeImport(long importId, SyntheticRows rows) {
+    private void completeImport(ClientRequest clientRequest, long importId, SyntheticRows rows) {
         Import opened = catalogClient.getCatalog().requireOpenImport(importId);
         int chunkCount = (int) Math.ceilDiv(rows.rowCount(), opened.maxChunkRowCount());
         ImportLimits.reserveTaskMemory(chunkCount);
@@ -133,8 +137,10 @@ public final class DatasetGenerator {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE, "chunks of import " + importId + " were lost before its commit", error);
             }
-            // No other attempt may commit the import once this one has been refused.
-            catalogClient.submitCommand(new ImportCommands.AbortImport(importId, error.getMessage()));
+            // No other attempt of this request may commit the import or open another, whereas a new request with its
+            // key may.
+            catalogClient.submitCommand(clientRequest.createRefusalCommand(Refusal.fromError(error)));
+            catalogClient.submitCommand(new ImportCommands.AbortImport(importId, REFUSAL_REASON + error.getMessage()));
             throw error;
         }
     }

@@ -78,8 +78,12 @@ public final class ImportSupervisor {
 
     /** Returns whether {@code stored} was aborted because its client was idle. */
     static boolean wasAbandoned(Import stored) {
+        return hasAbortReason(stored, ABANDONMENT_REASON);
+    }
+
+    static boolean hasAbortReason(Import stored, String prefix) {
         String reason = stored.abortReason();
-        return reason != null && reason.startsWith(ABANDONMENT_REASON);
+        return reason != null && reason.startsWith(prefix);
     }
 
     /** Aborts the imports whose timeout has passed. One thread calls this periodically. */

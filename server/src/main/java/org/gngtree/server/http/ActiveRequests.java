@@ -1,31 +1,70 @@
 package org.gngtree.server.http;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.SequencedSet;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.gngtree.api.ApiHeaders;
 
-/** Tells a client whether this node still serves its request, which separates a long operation from a lost reply. Thread-safe. */
+/**
+ * Tells a client whether this node still serves its request, which separates a long operation from a lost reply. It says nothing
+ * about an unknown request, which another node behind the same load balancer may be serving. Thread-safe.
+ */
 final class ActiveRequests {
-    private final Map<String, Integer> attemptCounts = new ConcurrentHashMap<>();
+    /** A client probes about twice a second, so the first probe after a request's end comes before this many others have ended. */
+    private static final int MAX_FINISHED_COUNT = 16_384;
+
+    /** A longer id is invalid. */
+    private static final int MAX_ID_LENGTH = 256;
+
+    private final Map<String, Integer> attemptCounts = new HashMap<>();
+
+    /** The least recently finished or probed one comes first. */
+    private final SequencedSet<String> finishedIds = new LinkedHashSet<>();
 
     /** Answers the probe in the headers of {@code request}, if any, and counts the request as active during {@code handler}. */
     void runTracked(Request request, Response response, Runnable handler) {
         String probedId = request.getHeaders().get(ApiHeaders.PROBED_REQUEST_ID);
         if (probedId != null) {
-            response.getHeaders().put(ApiHeaders.REQUEST_ACTIVE, String.valueOf(attemptCounts.containsKey(probedId)));
+            findActivity(probedId)
+                    .ifPresent(isActive -> response.getHeaders().put(ApiHeaders.REQUEST_ACTIVE, isActive.toString()));
         }
         String requestId = request.getHeaders().get(ApiHeaders.REQUEST_ID);
-        if (requestId == null) {
+        if (requestId == null || requestId.length() > MAX_ID_LENGTH) {
             handler.run();
             return;
         }
-        attemptCounts.merge(requestId, 1, Integer::sum);
+        recordStart(requestId);
         try {
             handler.run();
         } finally {
-            attemptCounts.computeIfPresent(requestId, (_, count) -> count == 1 ? null : count - 1);
+            recordEnd(requestId);
+        }
+    }
+
+    private synchronized Optional<Boolean> findActivity(String requestId) {
+        if (attemptCounts.containsKey(requestId)) {
+            return Optional.of(true);
+        }
+        if (!finishedIds.contains(requestId)) {
+            return Optional.empty();
+        }
+        finishedIds.addLast(requestId);
+        return Optional.of(false);
+    }
+
+    private synchronized void recordStart(String requestId) {
+        attemptCounts.merge(requestId, 1, Integer::sum);
+    }
+
+    private synchronized void recordEnd(String requestId) {
+        attemptCounts.computeIfPresent(requestId, (_, count) -> count == 1 ? null : count - 1);
+        finishedIds.addLast(requestId);
+        if (finishedIds.size() > MAX_FINISHED_COUNT) {
+            finishedIds.removeFirst();
         }
     }
 }

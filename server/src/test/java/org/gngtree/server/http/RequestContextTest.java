@@ -88,18 +88,19 @@ class RequestContextTest {
         arrival.join();
 
         assertThat(probeRequest("call")).isEqualTo("true");
-        assertThat(probeRequest("other")).isEqualTo("false");
+        assertThat(probeRequest("served-elsewhere")).isEqualTo("unknown");
         release.complete(null);
         response.join();
         while (probeRequest("call").equals("true")) {
             Thread.yield();
         }
+        assertThat(probeRequest("call")).isEqualTo("false");
     }
 
     private String probeRequest(String requestId) {
         return fixture.sendRequest("GET /v1/node", "", ApiHeaders.PROBED_REQUEST_ID, requestId)
                 .headers()
                 .firstValue(ApiHeaders.REQUEST_ACTIVE)
-                .orElseThrow();
+                .orElse("unknown");
     }
 }
