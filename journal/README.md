@@ -2,6 +2,9 @@
 
 One file per design decision: the problem, the options with their numbers, the failures, and the choice.
 
+Each bug has a file named with its id, such as [K34-hdf5-short-reads](K34-hdf5-short-reads.md): who found it, how it showed, its cause, the fix
+with its cost, and the test. The open ones are the README's [known issues](../README.md#known-issues).
+
 | Area | Entry | Decision |
 |---|---|---|
 | Tree | [training-scheme](training-scheme.md) | Synchronous batch GNG and its schedule |

@@ -1,0 +1,15 @@
+# K110: a backup that copied the workers first restored to a dataset that neither answered nor built
+
+**Found by** an independent model tester (operator).
+
+**Symptom.** With an import and a build between the copies of the workers and of the coordinators, the restored cluster became ready, gave 503 for queries, and
+failed builds with the missing ids. No answer was wrong. In the other order it asked for a forced recovery and then answered exactly.
+
+**Cause.** The manual had no backup procedure. The workers' copies lack the files that the later catalog lists.
+
+**Fix.** [operations.md](../docs/operations.md#back-up-and-restore) has the procedure and the order. No code can mend the other order, because the rows are in no copy: that is the
+state of [K4](K4-three-destroyed-disks.md), and the cluster reports it in the same way. The tester's script therefore still fails for that order.
+
+**Cost.** None.
+
+**Test.** `StoredReleaseIT` starts clusters from copies of stopped ones. The copy of a running cluster has no test.
