@@ -10,6 +10,8 @@
 
 **Fix for batches.** The call limit counts the largest reply to each range query. A relay releases the memory of hits that it discards.
 
+**The lead on batches with `limit` above 2,048.** Such queries were completed one after another, with a call to every worker for each. They now share their calls. Measured on 36 workers with 1 GiB heaps and 1M rows, for 256 boxes with `limit` 3,900: 13.2 to 22.1 s before and 2.7 to 3.9 s after, in 6 requests each. The runs were consecutive, on a heavily and unevenly loaded machine; `limit` 2,000, which did not change, took 8.7 to 22.1 s and 4.7 to 11.2 s. The deadline of 30 s was not reached at that size.
+
 **Cost.** By calculation, a scan that matches most rows reads the input about twice, and a worker with far more than its share of the hits reads its part again. With a 1 GiB heap a batch of 256 range queries calls 8 workers or relays at a time, even if its answers are small.
 
 **Tests.** `ManyWorkersTest`.

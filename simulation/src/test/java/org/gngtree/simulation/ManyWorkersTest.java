@@ -25,6 +25,7 @@ class ManyWorkersTest {
 
     private final QueryScenario scenario = new QueryScenario(WORKER_COUNT);
     private long replyBytes;
+    private int callCount;
     private int runningCallCount;
     private int maxRunningCallCount;
 
@@ -58,6 +59,27 @@ class ManyWorkersTest {
         });
     }
 
+    /** Each worker has more hits than a reply to a batch may hold. */
+    @Test
+    void batchFetchesTheLargePagesOfItsQueriesTogether() {
+        runScenario("query.search-large", () -> {
+            List<QueryRequest> queries = LongStream.range(0, 64)
+                    .mapToObj(afterId -> PAGE.withPage(afterId, 3000))
+                    .toList();
+
+            List<Answer> answers = scenario.client.callNode(
+                    scenario.cluster.getNode("coordinator-0"),
+                    api -> api.runQueryBatch(DATASET, QueryBatchRequest.create(queries)));
+
+            for (int index = 0; index < queries.size(); index++) {
+                assertThat(answers.get(index).ids())
+                        .isEqualTo(
+                                LongStream.rangeClosed(index + 1, index + 3000).toArray());
+            }
+            assertThat(callCount).isBetween(1, 2 * WORKER_COUNT);
+        });
+    }
+
     private static void assertFirstPages(List<Answer> answers) {
         long[] expectedIds = LongStream.range(0, LIMIT).toArray();
         assertThat(answers)
@@ -74,6 +96,7 @@ class ManyWorkersTest {
                     if (method.equals(observedMethod)
                             && (reply ? target : source).getName().equals("coordinator-0")) {
                         replyBytes += reply ? size : 0;
+                        callCount += reply ? 0 : 1;
                         runningCallCount += reply ? -1 : 1;
                         maxRunningCallCount = Math.max(maxRunningCallCount, runningCallCount);
                     }

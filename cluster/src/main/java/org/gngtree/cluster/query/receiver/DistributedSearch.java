@@ -31,7 +31,7 @@ import org.gngtree.core.search.ShardRouter;
  * </ol>
  */
 final class DistributedSearch {
-    /** The page of a large search is twice a worker's even share of the answer, plus this many hits. */
+    /** The page of a large search is twice a worker's even share of the answer, plus this many hits for all queries together. */
     private static final int EXTRA_PAGE_HIT_COUNT = 4096;
 
     /** A worker runs this many seed searches of a batch before its other replicas take a share. */
@@ -71,16 +71,33 @@ final class DistributedSearch {
         } else {
             admission.runInteractiveSearch(interactiveSteps);
         }
-        for (QueryProgress query : queries) {
-            if (query.hasDeferredShards()) {
-                reserveAnswers(List.of(query.getQuery()), rowCount);
-                deadline.runWithDeadline(() -> {
-                    runLargeSteps(query);
-                    return scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, query::getHits);
-                });
-            }
+        for (List<QueryProgress> group : groupDeferredQueries()) {
+            reserveAnswers(group.stream().map(QueryProgress::getQuery).toList(), rowCount);
+            deadline.runWithDeadline(() -> {
+                runLargeSteps(group);
+                return scheduler.runWork(
+                        Scheduler.WorkClass.EXPENSIVE_QUERY,
+                        () -> group.stream().map(QueryProgress::getHits).toList());
+            });
         }
         return queries;
+    }
+
+    /** The limits of a group add up to the largest answer at most, so a query without a limit is alone in its group. */
+    private List<List<QueryProgress>> groupDeferredQueries() {
+        List<List<QueryProgress>> groups = new ArrayList<>();
+        long totalLimit = 0;
+        for (QueryProgress query : queries) {
+            if (query.hasDeferredShards()) {
+                totalLimit += query.getQuery().getMaxHitCount();
+                if (groups.isEmpty() || totalLimit > Query.MAX_HIT_COUNT) {
+                    groups.add(new ArrayList<>());
+                    totalLimit = query.getQuery().getMaxHitCount();
+                }
+                groups.getLast().add(query);
+            }
+        }
+        return groups;
     }
 
     private void reserveAnswers(List<Query> answered, long rowCount) {
@@ -143,11 +160,11 @@ final class DistributedSearch {
         QueryParser.checkHitCount(hitCount, queries.size(), version);
     }
 
-    private void runLargeSteps(QueryProgress query) {
-        if (query.getQuery().getMaxHitCount() > Query.MAX_HIT_COUNT) {
-            searchWithQuotas(query);
+    private void runLargeSteps(List<QueryProgress> group) {
+        if (group.getFirst().getQuery().getMaxHitCount() > Query.MAX_HIT_COUNT) {
+            searchWithQuotas(group.getFirst());
         } else {
-            searchInPages(query);
+            searchInPages(group);
         }
     }
 
@@ -182,40 +199,56 @@ final class DistributedSearch {
                 : part;
     }
 
-    private void searchInPages(QueryProgress query) {
-        BitSet shards = query.takeDeferredShards();
-        int limit = query.getQuery().getMaxHitCount();
-        int pageSize = Math.min(limit, 2 * limit / dispatcher.countWorkers(shards) + EXTRA_PAGE_HIT_COUNT);
-        Query firstPage = query.getQuery().withPage(query.getQuery().getAfterId(), pageSize);
-        List<ShardQuery> shardQueries = List.of(new ShardQuery(firstPage, Double.POSITIVE_INFINITY, shards));
-        while (!shardQueries.isEmpty()) {
-            shardQueries = fetchPages(query, shardQueries);
+    private void searchInPages(List<QueryProgress> group) {
+        List<Page> pages = new ArrayList<>();
+        for (QueryProgress query : group) {
+            BitSet shards = query.takeDeferredShards();
+            int pageSize = 2 * query.getQuery().getMaxHitCount() / dispatcher.countWorkers(shards)
+                    + EXTRA_PAGE_HIT_COUNT / group.size();
+            pages.add(Page.create(query, query.getQuery().getAfterId(), pageSize, shards));
+        }
+        while (!pages.isEmpty()) {
+            pages = fetchPages(group, pages);
         }
     }
 
-    /** Adds one page per shard query and worker, and returns the shard queries for the further pages that can enter the answer. */
-    private List<ShardQuery> fetchPages(QueryProgress query, List<ShardQuery> shardQueries) {
-        int limit = query.getQuery().getMaxHitCount();
-        List<ShardQuery> nextShardQueries = new ArrayList<>();
-        dispatcher.runLargeQueries(SearchMethods.SEARCH_LARGE, shardQueries, part -> {
-            Hits page = part.result().hits();
-            if (page == null) {
-                throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());
-            }
-            int pageSize = part.shardQuery().query().getMaxHitCount();
-            if (page.ids().length == pageSize) {
-                Query nextPage = query.getQuery().withPage(page.findMaxId(), Math.min(limit, 2 * pageSize));
-                nextShardQueries.add(new ShardQuery(
-                        nextPage, Double.POSITIVE_INFINITY, part.shardQuery().shards()));
-            }
-            scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, () -> {
-                addPart(query, part);
-                return true;
-            });
-        });
-        Hits hits = scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, query::getHits);
-        long endId = hits.ids().length == limit ? hits.findMaxId() : Long.MAX_VALUE;
-        nextShardQueries.removeIf(shardQuery -> shardQuery.query().getAfterId() >= endId);
-        return nextShardQueries;
+    /** Adds each page from each of its workers, and returns the further pages that can enter an answer. */
+    private List<Page> fetchPages(List<QueryProgress> group, List<Page> pages) {
+        List<Page> nextPages = new ArrayList<>();
+        dispatcher.runLargeQueries(
+                SearchMethods.SEARCH_LARGE, pages.stream().map(Page::shardQuery).toList(), part -> {
+                    QueryProgress query = pages.get(part.queryIndex()).query();
+                    Hits hits = part.result().hits();
+                    if (hits == null) {
+                        throw new ApiException(ErrorCode.UNAVAILABLE, "the search timed out on " + part.worker());
+                    }
+                    int pageSize = part.shardQuery().query().getMaxHitCount();
+                    if (hits.ids().length == pageSize) {
+                        nextPages.add(Page.create(
+                                query,
+                                hits.findMaxId(),
+                                2 * pageSize,
+                                part.shardQuery().shards()));
+                    }
+                    scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, () -> {
+                        addPart(query, part);
+                        return true;
+                    });
+                });
+        for (QueryProgress query : group) {
+            Hits hits = scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, query::getHits);
+            long endId = hits.ids().length == query.getQuery().getMaxHitCount() ? hits.findMaxId() : Long.MAX_VALUE;
+            nextPages.removeIf(page ->
+                    page.query().equals(query) && page.shardQuery().query().getAfterId() >= endId);
+        }
+        return nextPages;
+    }
+
+    private record Page(QueryProgress query, ShardQuery shardQuery) {
+        static Page create(QueryProgress query, long afterId, int pageSize, BitSet shards) {
+            Query limited =
+                    query.getQuery().withPage(afterId, Math.min(query.getQuery().getMaxHitCount(), pageSize));
+            return new Page(query, new ShardQuery(limited, Double.POSITIVE_INFINITY, shards));
+        }
     }
 }

@@ -147,6 +147,7 @@ final class ShardQueryDispatcher {
                 HedgePolicy.LARGE_QUERY,
                 this::orderReplicas);
         scatter.checkProgressWith(createProgressCheck(SearchMethods.CHECK_PROGRESS, routes.getWorkerLatencies()));
+        scatter.limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)));
         runStep("large", scatter, listTargets(shardQueries), reply -> reply.parts.forEach(sink));
     }
 
@@ -206,7 +207,8 @@ final class ShardQueryDispatcher {
         return new Scatter<>(callStarter, node.scheduler(), hedgePolicy, nodeFunction)
                 .limitSubstitutes(latencies::tryAcquireHedge)
                 .delayRepeatedHedging()
-                .limitConcurrency(computeCallLimit(shardQueries));
+                .limitConcurrency(computeCallLimit(ShardQuery.estimateBytes(shardQueries)
+                        + SearchMethods.computeMaxHitCount(shardQueries) * HitAccumulator.BYTES_PER_HIT));
     }
 
     /** Other requests avoid a node until it confirms progress or ends the call. */
@@ -227,9 +229,7 @@ final class ShardQueryDispatcher {
     }
 
     /** Keeps the messages of a large batch independent of the number of workers. */
-    private int computeCallLimit(List<ShardQuery> shardQueries) {
-        long callBytes = ShardQuery.estimateBytes(shardQueries)
-                + SearchMethods.computeMaxHitCount(shardQueries) * HitAccumulator.BYTES_PER_HIT;
+    private int computeCallLimit(long callBytes) {
         long maxBytes = node.memory().getLimitBytes(MemoryPool.LARGE_REQUESTS) / MIN_CONCURRENT_REQUEST_COUNT;
         return Math.clamp(maxBytes / callBytes, MIN_CONCURRENT_CALL_COUNT, Integer.MAX_VALUE);
     }
