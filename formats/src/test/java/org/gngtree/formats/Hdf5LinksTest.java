@@ -12,9 +12,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The dataset that is read is the one that its path names within the file. */
 class Hdf5LinksTest {
     @ParameterizedTest
-    @CsvSource({"soft,,", "soft, Alias/é,", "only-matrix,,", "group, run/train,", "group,, test"})
+    @CsvSource({
+        "soft,,",
+        "soft, Alias/é,",
+        "only-matrix,,",
+        "group, run/train,",
+        "group,, test",
+        "external,, train other"
+    })
     void followsSoftLinksAndSearchesGroups(String name, String matrix, String ignored) throws IOException {
-        assertThat(readValues(name, new ReadOptions(listName(matrix), listName(ignored), null, null, null)))
+        assertThat(readValues(name, new ReadOptions(splitNames(matrix), splitNames(ignored), null, null, null)))
                 .isEqualTo(SampleRows.readValues(SampleRows.getResource("bytes.npy"), ReadOptions.DEFAULT));
     }
 
@@ -35,8 +42,8 @@ class Hdf5LinksTest {
         "dangling,, target 'nowhere' does not exist"
     })
     void refusesLinkThatLeavesTheFileOrHasNoTarget(String matrix, String labels, String expectedCause) {
-        assertThatThrownBy(
-                        () -> readValues("external", new ReadOptions(listName(matrix), List.of(), labels, null, null)))
+        assertThatThrownBy(() ->
+                        readValues("external", new ReadOptions(splitNames(matrix), List.of(), labels, null, null)))
                 .hasMessageContaining(expectedCause);
     }
 
@@ -44,7 +51,7 @@ class Hdf5LinksTest {
         return SampleRows.readValues(SampleRows.getResource("links-" + name + ".hdf5"), options);
     }
 
-    private static List<String> listName(String name) {
-        return name == null ? List.of() : List.of(name);
+    private static List<String> splitNames(String names) {
+        return names == null ? List.of() : List.of(names.split(" ", -1));
     }
 }
