@@ -231,7 +231,7 @@ final class EmulatedWorkers {
                     maxSyncNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
                     maxTimedOutCount.accumulateAndGet(reply.timedOutNodes().size(), Math::max);
                     timedOutNodes = reply.timedOutNodes();
-                    catalog = applyUpdate(catalog, reply.update());
+                    catalog = applyUpdate(catalog, client.getSnapshotTransfer().completeUpdate(reply.update()));
                 }
             } finally {
                 syncLock.unlock();

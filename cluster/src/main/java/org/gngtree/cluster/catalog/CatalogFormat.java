@@ -1,7 +1,6 @@
 package org.gngtree.cluster.catalog;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -10,6 +9,14 @@ import java.util.Set;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.gngtree.cluster.rpc.Codec;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.jdk.StringDeserializer;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
  * The stored form of log entries and snapshots: one format version byte, then zlib-compressed CBOR. Every node
@@ -30,13 +37,24 @@ final class CatalogFormat {
     private static final Set<Integer> READABLE_VERSIONS =
             Set.of(VERSION_INPUT_FILES, VERSION_CONTENT_CHECKSUMS, VERSION_CHANGED_FILES, VERSION_REFUSED_REQUESTS);
 
+    /**
+     * A file's name occurs three times and a worker's once per replica, and a coordinator holds both the state machine's catalog
+     * and a replica. Sharing equal strings more than halves their memory.
+     */
+    private static final CBORMapper INTERNING_MAPPER = Codec.CBOR
+            .rebuild()
+            .addModule(new SimpleModule()
+                    .addDeserializer(String.class, new InterningDeserializer())
+                    .addKeyDeserializer(String.class, new InterningKeyDeserializer()))
+            .build();
+
     private CatalogFormat() {}
 
     static byte[] encodeValue(Object value) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ByteArrayBuilder bytes = new ByteArrayBuilder();
         bytes.write(VERSION_REFUSED_REQUESTS);
         try (OutputStream output = new DeflaterOutputStream(bytes)) {
-            output.write(Codec.CBOR.writeValueAsBytes(value));
+            Codec.CBOR.writeValue(output, value);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
@@ -50,9 +68,23 @@ final class CatalogFormat {
                     + "; run the release that wrote it");
         }
         try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
-            return Codec.CBOR.readValue(input.readAllBytes(), type);
+            return INTERNING_MAPPER.readValue(input, type);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
+        }
+    }
+
+    private static final class InterningDeserializer extends ValueDeserializer<String> {
+        @Override
+        public String deserialize(JsonParser parser, DeserializationContext context) {
+            return StringDeserializer.instance.deserialize(parser, context).intern();
+        }
+    }
+
+    private static final class InterningKeyDeserializer extends KeyDeserializer {
+        @Override
+        public String deserializeKey(String key, DeserializationContext context) {
+            return key.intern();
         }
     }
 }

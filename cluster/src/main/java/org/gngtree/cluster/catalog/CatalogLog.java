@@ -2,20 +2,25 @@ package org.gngtree.cluster.catalog;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /** A committed catalog and the recent entries that led to it, from which other nodes update their replicas. Thread-safe. */
 public final class CatalogLog {
-    private static final int MAX_RECENT_ENTRY_COUNT = 4096;
+    /** Covers the commands that an import commits while a node loads a large snapshot. */
+    private static final int MAX_RECENT_ENTRY_COUNT = 65_536;
 
     private final int maxRecentBytes;
     private final NavigableMap<Long, RecentEntry> recentEntries = new TreeMap<>();
     private long recentBytes;
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable Snapshot snapshot;
-    private long bytesSinceSnapshot;
     private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
 
     /** Creates an empty log. A replica that lags by more than {@code maxRecentBytes} of entries receives a snapshot. */
@@ -36,14 +41,11 @@ public final class CatalogLog {
     public void recordUpdate(Catalog base, CatalogUpdate update, Catalog result) {
         CompletableFuture<Boolean> change;
         synchronized (this) {
-            byte[] baseSnapshot = update.snapshot();
             long revision = base.revision();
             long historyHash = base.historyHash();
-            if (baseSnapshot != null
+            if (update.snapshot() != null
                     || revision > catalog.revision()
                     || !result.includesPosition(catalog.findPosition())) {
-                snapshot = baseSnapshot == null ? null : new Snapshot(revision, baseSnapshot);
-                bytesSinceSnapshot = 0;
                 recentEntries.clear();
                 recentBytes = 0;
             }
@@ -51,7 +53,6 @@ public final class CatalogLog {
                 // Concurrent updates overlap.
                 if (recentEntries.putIfAbsent(revision++, new RecentEntry(historyHash, entry)) == null) {
                     recentBytes += entry.length;
-                    bytesSinceSnapshot += entry.length;
                 }
                 historyHash = LogEntry.extendHistoryHash(historyHash, entry);
             }
@@ -59,38 +60,67 @@ public final class CatalogLog {
                 recentBytes -= recentEntries.pollFirstEntry().getValue().bytes().length;
             }
             catalog = result;
+            if (snapshot != null && !hasEntriesAfter(snapshot.revision, snapshot.historyHash)) {
+                snapshot = null;
+            }
             change = nextChange;
             nextChange = new CompletableFuture<>();
         }
         change.complete(true);
     }
 
-    /** Returns what brings a replica with {@code revision} and {@code historyHash} up to date. */
-    public synchronized CatalogUpdate createUpdate(long revision, long historyHash) {
-        if (revision == catalog.revision() && historyHash == catalog.historyHash()) {
-            return new CatalogUpdate(null, revision, List.of());
+    /**
+     * Returns what brings a replica with {@code revision} and {@code historyHash} up to date.
+     *
+     * @param encoderRunner runs the encoding of a snapshot, during which updates continue
+     */
+    public CatalogUpdate createUpdate(
+            long revision, long historyHash, Function<Supplier<byte[]>, byte[]> encoderRunner) {
+        Snapshot base;
+        List<byte[]> entries;
+        synchronized (this) {
+            if (!needsSnapshot(revision, historyHash)) {
+                return new CatalogUpdate(null, revision, listEntriesAfter(revision));
+            }
+            // Encoding a large catalog takes far longer than sending an older snapshot with the entries that follow it.
+            if (snapshot == null || snapshot.isOutweighedBy(listEntriesAfter(snapshot.revision))) {
+                snapshot = new Snapshot(catalog, null);
+            }
+            base = snapshot;
+            entries = listEntriesAfter(base.revision);
         }
+        return new CatalogUpdate(base.getBytes(encoderRunner), base.revision, entries);
+    }
+
+    /** Returns whether the update for a replica with {@code revision} and {@code historyHash} includes a snapshot. */
+    public synchronized boolean needsSnapshot(long revision, long historyHash) {
+        return (revision == 0 && catalog.revision() > 0) || !hasEntriesAfter(revision, historyHash);
+    }
+
+    /** Returns the encoder of the current catalog. Updates continue while it runs, and its result also serves replicas. */
+    synchronized Supplier<byte[]> captureSnapshot() {
+        Catalog captured = catalog;
+        byte[] cachedBytes = snapshot != null && snapshot.revision == captured.revision() ? snapshot.bytes : null;
+        return () -> {
+            byte[] bytes = cachedBytes != null ? cachedBytes : CatalogFormat.encodeValue(captured);
+            cacheSnapshot(captured, bytes);
+            return bytes;
+        };
+    }
+
+    /** Keeps {@code bytes}, the encoding of {@code encoded}, for replicas. */
+    synchronized void cacheSnapshot(Catalog encoded, byte[] bytes) {
+        if (hasEntriesAfter(encoded.revision(), encoded.historyHash())) {
+            snapshot = new Snapshot(encoded, bytes);
+        }
+    }
+
+    /** Returns whether the recent entries lead from the catalog with {@code revision} and {@code historyHash} to the current one. */
+    private boolean hasEntriesAfter(long revision, long historyHash) {
         RecentEntry next = recentEntries.get(revision);
-        if (revision > 0 && next != null && next.baseHistoryHash() == historyHash) {
-            return new CatalogUpdate(null, revision, listEntriesAfter(revision));
-        }
-        // Encoding a large catalog takes far longer than sending an older snapshot with the entries that follow it.
-        Snapshot base = getSnapshot(
-                snapshot != null && recentEntries.containsKey(snapshot.revision()) ? snapshot.bytes().length / 2 : 0);
-        return new CatalogUpdate(base.bytes(), base.revision(), listEntriesAfter(base.revision()));
-    }
-
-    synchronized byte[] createSnapshot() {
-        return getSnapshot(0).bytes();
-    }
-
-    /** Returns the last snapshot, or a new one if more than {@code maxLagBytes} of entries have followed it. */
-    private Snapshot getSnapshot(long maxLagBytes) {
-        if (snapshot == null || bytesSinceSnapshot > maxLagBytes) {
-            snapshot = new Snapshot(catalog.revision(), CatalogFormat.encodeValue(catalog));
-            bytesSinceSnapshot = 0;
-        }
-        return snapshot;
+        return revision == catalog.revision()
+                ? historyHash == catalog.historyHash()
+                : next != null && next.baseHistoryHash() == historyHash;
     }
 
     private List<byte[]> listEntriesAfter(long revision) {
@@ -99,7 +129,40 @@ public final class CatalogLog {
                 .toList();
     }
 
-    private record Snapshot(long revision, byte[] bytes) {}
+    /** The encoding of one revision, which its first reader computes. */
+    private static final class Snapshot {
+        private final long revision;
+        private final long historyHash;
+        private final Semaphore encodingPermit = new Semaphore(1, true);
+        private volatile byte @Nullable [] bytes;
+
+        /** Null once it is encoded, which frees what later revisions have removed. */
+        private @Nullable Catalog catalog;
+
+        Snapshot(Catalog catalog, byte @Nullable [] bytes) {
+            this.revision = catalog.revision();
+            this.historyHash = catalog.historyHash();
+            this.bytes = bytes;
+            this.catalog = bytes == null ? catalog : null;
+        }
+
+        boolean isOutweighedBy(List<byte[]> laterEntries) {
+            byte[] encoded = bytes;
+            return encoded != null
+                    && laterEntries.stream().mapToLong(entry -> entry.length).sum() > encoded.length / 2;
+        }
+
+        byte[] getBytes(Function<Supplier<byte[]>, byte[]> encoderRunner) {
+            return Tasks.runWithPermit(encodingPermit, () -> {
+                Catalog source = catalog;
+                if (source != null) {
+                    bytes = encoderRunner.apply(() -> CatalogFormat.encodeValue(source));
+                    catalog = null;
+                }
+                return Objects.requireNonNull(bytes);
+            });
+        }
+    }
 
     private record RecentEntry(long baseHistoryHash, byte[] bytes) {}
 }

@@ -2,6 +2,8 @@ package org.gngtree.cluster.catalog;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 
@@ -37,18 +39,20 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     }
 
     @Override
-    public byte[] createSnapshot() {
-        return log.createSnapshot();
+    public Supplier<byte[]> captureSnapshot() {
+        return log.captureSnapshot();
     }
 
     @Override
     public void restoreSnapshot(byte[] restoredSnapshot) {
         Catalog restored = CatalogFormat.decodeValue(restoredSnapshot, Catalog.class);
         log.recordUpdate(restored, new CatalogUpdate(restoredSnapshot, restored.revision(), List.of()), restored);
+        log.cacheSnapshot(restored, restoredSnapshot);
     }
 
-    /** Returns what brings a replica with {@code revision} and {@code historyHash} up to date. */
-    public CatalogUpdate createUpdate(long revision, long historyHash) {
-        return log.createUpdate(revision, historyHash);
+    /** See {@link CatalogLog#createUpdate}. */
+    public CatalogUpdate createUpdate(
+            long revision, long historyHash, Function<Supplier<byte[]>, byte[]> encoderRunner) {
+        return log.createUpdate(revision, historyHash, encoderRunner);
     }
 }

@@ -3,8 +3,17 @@ package org.gngtree.cluster.catalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a node needs to catch up: the log entries after {@code baseRevision} and, if needed, that revision's snapshot. */
-public record CatalogUpdate(byte @Nullable [] snapshot, long baseRevision, List<byte[]> entries) {
+/**
+ * What a node needs to catch up: the log entries after {@code baseRevision} and, if needed, that revision's snapshot.
+ *
+ * @param snapshotSource null unless {@code snapshot} is only the first piece
+ */
+public record CatalogUpdate(
+        byte @Nullable [] snapshot, @Nullable SnapshotSource snapshotSource, long baseRevision, List<byte[]> entries) {
+    public CatalogUpdate(byte @Nullable [] snapshot, long baseRevision, List<byte[]> entries) {
+        this(snapshot, null, baseRevision, entries);
+    }
+
     public int countBytes() {
         return (snapshot == null ? 0 : snapshot.length)
                 + entries.stream().mapToInt(entry -> entry.length).sum();
@@ -32,4 +41,7 @@ public record CatalogUpdate(byte @Nullable [] snapshot, long baseRevision, List<
         }
         return result;
     }
+
+    /** The node that serves the further pieces of a snapshot of {@code size} bytes. */
+    public record SnapshotSource(String address, long offerId, int size) {}
 }

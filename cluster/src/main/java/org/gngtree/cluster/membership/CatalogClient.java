@@ -46,6 +46,7 @@ public final class CatalogClient {
     private final Scheduler scheduler;
     private final Tasks tasks;
     private final Rpc rpc;
+    private final SnapshotTransfer snapshotTransfer;
     private final CatalogReplica replica;
     /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
     private final SharedAction sharedSync = new SharedAction(this::synchronizeWithHeartbeat);
@@ -72,7 +73,8 @@ public final class CatalogClient {
             HistoryMarker historyMarker) {
         this.nodeName = nodeName;
         this.generation = generation;
-        this.replica = new CatalogReplica(historyMarker);
+        this.snapshotTransfer = new SnapshotTransfer(scheduler, rpc);
+        this.replica = new CatalogReplica(historyMarker, snapshotTransfer);
         this.configuredAddresses = coordinatorAddresses;
         this.scheduler = scheduler;
         this.tasks = new Tasks(scheduler);
@@ -88,6 +90,10 @@ public final class CatalogClient {
     /** Has {@code listener}, which must not block, called with each catalog before the replica moves to it. */
     public void addListener(Consumer<Catalog> listener) {
         replica.addListener(listener);
+    }
+
+    public SnapshotTransfer getSnapshotTransfer() {
+        return snapshotTransfer;
     }
 
     CatalogReplica getReplica() {

@@ -3,6 +3,7 @@ package org.gngtree.cluster.membership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogGossip {
     private static final RpcMethod<FetchRequest, FetchReply> FETCH = RpcMethod.define(
             "catalog.fetch", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), FetchRequest.class, FetchReply.class);
+
+    /** Like {@link #FETCH}, but the peer may encode a snapshot, which takes long for a large catalog. */
+    private static final RpcMethod<FetchRequest, FetchReply> FETCH_SNAPSHOT = RpcMethod.define(
+            "catalog.snapshot", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(2), FetchRequest.class, FetchReply.class);
+
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
 
     /** The rounds start when the reply to a heartbeat is this late. */
@@ -30,6 +36,9 @@ public final class CatalogGossip {
     /** Peers are drawn without replacement, so the few live ones of a small cluster are not missed. One thread uses the list. */
     private final List<Member> remainingPeers = new ArrayList<>();
 
+    /** Keeps the overlapping rounds from having many peers encode a snapshot for this node. */
+    private final Semaphore snapshotPermit = new Semaphore(1);
+
     public CatalogGossip(NodeContext node) {
         this.node = node;
         this.client = node.catalogClient();
@@ -37,13 +46,14 @@ public final class CatalogGossip {
     }
 
     public void start() {
-        node.rpc().registerHandler(FETCH, this::handleFetch);
+        node.rpc().registerHandler(FETCH, request -> handleFetch(request, false));
+        node.rpc().registerHandler(FETCH_SNAPSHOT, request -> handleFetch(request, true));
         node.tasks().repeatWhile("Starting a gossip round", () -> true, ROUND_INTERVAL, this::startRound);
     }
 
     /** A round does not wait for its reply, because the peer may be unresponsive. */
     private void startRound() {
-        if (!client.isSynchronized() || client.hasLeaderContact(MAX_LEADER_DELAY)) {
+        if (!client.isSynchronized() || client.hasLeaderContact(MAX_LEADER_DELAY) || replica.isLoadingSnapshot()) {
             remainingPeers.clear();
             return;
         }
@@ -54,31 +64,50 @@ public final class CatalogGossip {
         if (!remainingPeers.isEmpty()) {
             Member peer = remainingPeers.remove(Math.floorMod(node.scheduler().getRandomLong(), remainingPeers.size()));
             node.scheduler()
-                    .startThread(() -> Tasks.tryAction("Fetching the catalog of a peer", () -> fetchUpdate(peer)));
+                    .startThread(() -> Tasks.tryAction(
+                            "Fetching the catalog of a peer",
+                            () -> fetchFromPeer(peer.descriptor().address())));
         }
     }
 
-    private void fetchUpdate(Member peer) {
+    private void fetchFromPeer(String address) {
+        if (fetchUpdate(node, address, FETCH).needsSnapshot() && snapshotPermit.tryAcquire()) {
+            try {
+                fetchUpdate(node, address, FETCH_SNAPSHOT);
+            } finally {
+                snapshotPermit.release();
+            }
+        }
+    }
+
+    /** Calls {@code method} at {@code address}, and applies the update in the reply, if any. */
+    static FetchReply fetchUpdate(NodeContext node, String address, RpcMethod<FetchRequest, FetchReply> method) {
+        CatalogReplica replica = node.catalogClient().getReplica();
         long epoch = replica.getAppliedRevision().epoch();
         Catalog requested = replica.getCatalog();
         var request = new FetchRequest(new AppliedRevision(epoch, requested.findPosition()), requested.historyHash());
-        CatalogReplica.EpochUpdate fetched = node.rpc()
-                .callAddress(peer.descriptor().address(), FETCH, request)
-                .update();
+        FetchReply reply = node.rpc().callAddress(address, method, request);
+        CatalogReplica.EpochUpdate fetched = reply.update();
         if (fetched != null) {
             replica.applyUpdate(fetched.epoch(), fetched.update(), requested);
         }
+        return reply;
     }
 
-    private FetchReply handleFetch(FetchRequest request) {
-        return new FetchReply(
-                client.isSynchronized()
-                        ? replica.createUpdate(request.applied(), request.historyHash())
-                                .orElse(null)
-                        : null);
+    private FetchReply handleFetch(FetchRequest request, boolean allowsSnapshot) {
+        if (!client.isSynchronized()) {
+            return new FetchReply(null, false);
+        }
+        return !allowsSnapshot && replica.needsSnapshot(request.applied(), request.historyHash())
+                ? new FetchReply(null, true)
+                : new FetchReply(
+                        replica.createUpdate(request.applied(), request.historyHash())
+                                .orElse(null),
+                        false);
     }
 
-    private record FetchRequest(AppliedRevision applied, long historyHash) {}
+    record FetchRequest(AppliedRevision applied, long historyHash) {}
 
-    private record FetchReply(CatalogReplica.@Nullable EpochUpdate update) {}
+    /** With {@code needsSnapshot}, the peer has withheld an update that the caller can request as a snapshot. */
+    record FetchReply(CatalogReplica.@Nullable EpochUpdate update, boolean needsSnapshot) {}
 }

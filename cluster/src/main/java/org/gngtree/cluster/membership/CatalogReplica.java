@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.CatalogLog;
 import org.gngtree.cluster.catalog.CatalogUpdate;
+import org.gngtree.cluster.runtime.Tasks;
 
 /**
  * This node's copy of the catalog, which holds committed state only, but may lag. Thread-safe.
@@ -23,9 +25,14 @@ final class CatalogReplica {
 
     private final CatalogLog log = new CatalogLog(MAX_RECENT_BYTES);
     private final HistoryMarker historyMarker;
+    private final SnapshotTransfer transfer;
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
 
-    CatalogReplica(HistoryMarker historyMarker) {
+    /** Each snapshot that is being loaded takes as much memory as the catalog. */
+    private final Semaphore snapshotPermit = new Semaphore(1, true);
+
+    CatalogReplica(HistoryMarker historyMarker, SnapshotTransfer transfer) {
+        this.transfer = transfer;
         this.historyMarker = historyMarker;
     }
 
@@ -46,13 +53,35 @@ final class CatalogReplica {
         return historyMarker.getHistory();
     }
 
+    boolean isLoadingSnapshot() {
+        return snapshotPermit.availablePermits() == 0;
+    }
+
     /** Applies an update from a node of {@code epoch}. Others may have been applied since it was requested for {@code requested}. */
-    synchronized void applyUpdate(long epoch, CatalogUpdate update, Catalog requested) {
-        AppliedRevision applied = getAppliedRevision();
-        if (epoch == applied.epoch() && update.findEndRevision() <= getCatalog().revision()) {
+    void applyUpdate(long epoch, CatalogUpdate offered, Catalog requested) {
+        if (offered.snapshot() == null) {
+            installUpdate(epoch, requested, offered);
             return;
         }
-        Catalog base = update.decodeBase(requested);
+        Tasks.runWithPermit(snapshotPermit, () -> {
+            if (!includesUpdate(epoch, offered)) {
+                CatalogUpdate update = transfer.completeUpdate(offered);
+                installUpdate(epoch, transfer.runCodec(() -> update.decodeBase(requested)), update);
+            }
+            return true;
+        });
+    }
+
+    private synchronized boolean includesUpdate(long epoch, CatalogUpdate update) {
+        return epoch == getAppliedRevision().epoch()
+                && update.findEndRevision() <= getCatalog().revision();
+    }
+
+    private synchronized void installUpdate(long epoch, Catalog base, CatalogUpdate update) {
+        if (includesUpdate(epoch, update)) {
+            return;
+        }
+        AppliedRevision applied = getAppliedRevision();
         Catalog updated = update.applyEntries(base);
         if (!applied.permitsCatalog(epoch, updated)) {
             throw new ApiException(
@@ -66,12 +95,27 @@ final class CatalogReplica {
     }
 
     /** Returns the update for a peer that has {@code applied} with {@code historyHash}, if it lags and may adopt this catalog. */
-    synchronized Optional<EpochUpdate> createUpdate(AppliedRevision applied, long historyHash) {
+    Optional<EpochUpdate> createUpdate(AppliedRevision applied, long historyHash) {
+        return findOfferedEpoch(applied).flatMap(epoch -> {
+            CatalogUpdate update = log.createUpdate(applied.position().revision(), historyHash, transfer::runCodec);
+            // The epoch only rises, so an unchanged one is that of the update.
+            return epoch == getAppliedRevision().epoch()
+                    ? Optional.of(new EpochUpdate(epoch, transfer.offerUpdate(update)))
+                    : Optional.empty();
+        });
+    }
+
+    /** Returns whether {@link #createUpdate} would return a snapshot. */
+    boolean needsSnapshot(AppliedRevision applied, long historyHash) {
+        return findOfferedEpoch(applied).isPresent()
+                && log.needsSnapshot(applied.position().revision(), historyHash);
+    }
+
+    private synchronized Optional<Long> findOfferedEpoch(AppliedRevision applied) {
         AppliedRevision own = getAppliedRevision();
         return own.equals(applied) || !applied.permitsCatalog(own.epoch(), getCatalog())
                 ? Optional.empty()
-                : Optional.of(new EpochUpdate(
-                        own.epoch(), log.createUpdate(applied.position().revision(), historyHash)));
+                : Optional.of(own.epoch());
     }
 
     record EpochUpdate(long epoch, CatalogUpdate update) {}

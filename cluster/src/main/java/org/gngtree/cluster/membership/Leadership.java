@@ -138,7 +138,9 @@ public final class Leadership {
         if (request.linearizable()) {
             awaitLog(log.awaitReadBarrier());
         }
-        CatalogUpdate update = stateMachine.createUpdate(request.revision(), request.historyHash());
+        SnapshotTransfer transfer = node.catalogClient().getSnapshotTransfer();
+        CatalogUpdate update = transfer.offerUpdate(
+                stateMachine.createUpdate(request.revision(), request.historyHash(), transfer::runCodec));
         Long transferId = updateThrottle.beginTransfer(update.countBytes());
         Set<String> timedOutNodes = failureDetector.getTimedOutNodes();
         return new LeaderMethods.SyncReply(

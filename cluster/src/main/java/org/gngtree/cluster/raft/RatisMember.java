@@ -268,9 +268,9 @@ final class RatisMember implements Closeable {
         }
     }
 
-    /** Ratis triggers snapshots by entry count only, so large commands could fill the disk. */
+    /** Ratis triggers snapshots by entry count only, so large commands could fill the disk, and an idle member would not purge its log. */
     void snapshotIfLogIsLarge() {
-        if (adapter.getBytesSinceSnapshot() >= RatisSettings.SNAPSHOT_BYTE_COUNT) {
+        if (adapter.needsSnapshotRequest()) {
             submitRequest(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
                     clientId,
                     server.getId(),
@@ -286,7 +286,8 @@ final class RatisMember implements Closeable {
         gate.setOpen(false);
         submitter.shutdown();
         try (synchronizer;
-                history) {
+                history;
+                adapter) {
             server.close();
         }
     }

@@ -2,11 +2,11 @@ package org.gngtree.cluster.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -42,9 +42,11 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final DirectorySynchronizer synchronizer;
     private final MessageGate gate;
     private final StateMachineStorage storage = new SnapshotStorage();
+    private final SnapshotWriter snapshotWriter;
     private LogEntryProto configuration = LogEntryProto.getDefaultInstance();
     private volatile @Nullable SnapshotInfo latestSnapshot;
     private volatile boolean installingSnapshot;
+    private boolean isClosed;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
 
     StateMachineAdapter(
@@ -58,14 +60,18 @@ final class StateMachineAdapter extends BaseStateMachine {
         this.history = history;
         this.synchronizer = synchronizer;
         this.gate = gate;
+        this.snapshotWriter = new SnapshotWriter(layout.getSnapshotDirectory(), gate::reportFailure);
     }
 
     static Message encodeCommand(byte[] command) {
         return Message.valueOf(COMMAND_PREFIX.concat(ByteString.copyFrom(command)));
     }
 
-    long getBytesSinceSnapshot() {
-        return bytesSinceSnapshot.get();
+    /** Returns whether {@link #takeSnapshot} has a large log to compact, or a written snapshot to report. */
+    boolean needsSnapshotRequest() {
+        return snapshotWriter.isIdle()
+                ? bytesSinceSnapshot.get() >= RatisSettings.SNAPSHOT_BYTE_COUNT
+                : snapshotWriter.hasResult();
     }
 
     @Override
@@ -114,32 +120,38 @@ final class StateMachineAdapter extends BaseStateMachine {
         super.notifyTermIndexUpdated(term, index);
     }
 
+    /**
+     * Starts a snapshot, or reports the one that has been written since. Ratis calls this method on the thread that applies
+     * the log, repeats the call until it gets an index, and then purges the log up to that.
+     */
     @Override
-    public synchronized long takeSnapshot() throws IOException {
-        if (installingSnapshot) {
-            return RaftLog.INVALID_LOG_INDEX;
+    public synchronized long takeSnapshot() {
+        SnapshotWriter.Result written = snapshotWriter.takeResult().orElse(null);
+        if (written != null) {
+            latestSnapshot = describeSnapshot(written.file(), written.position());
+            return written.position().index();
         }
-        LogPosition position = LogPosition.fromTermIndex(getLastAppliedTermIndex());
-        try {
-            Path file = new SnapshotFile(position, configuration, stateMachine.createSnapshot())
-                    .writeFile(layout.getSnapshotDirectory());
-            latestSnapshot = describeSnapshot(file, position);
-            // The previous snapshot stays, because a transfer to a follower may be about to open it.
-            for (Path oldFile : listSnapshots().stream().skip(2).toList()) {
-                Files.delete(oldFile);
-            }
-        } catch (IOException exception) {
-            gate.reportFailure(exception);
-            throw exception;
+        if (snapshotWriter.isIdle() && !installingSnapshot && !isClosed) {
+            LogPosition position = LogPosition.fromTermIndex(getLastAppliedTermIndex());
+            LogEntryProto capturedConfiguration = configuration;
+            Supplier<byte[]> encoder = stateMachine.captureSnapshot();
+            snapshotWriter.startSnapshot(() -> new SnapshotFile(position, capturedConfiguration, encoder.get()));
+            bytesSinceSnapshot.set(0);
         }
-        bytesSinceSnapshot.set(0);
-        return position.index();
+        return RaftLog.INVALID_LOG_INDEX;
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        snapshotWriter.cancelSnapshot();
     }
 
     /** Ratis calls this method just before it replaces the snapshot directory with the received, unsynced one. */
     @Override
     public synchronized void pause() {
         installingSnapshot = true;
+        snapshotWriter.cancelSnapshot();
         try {
             DurableFiles.syncTree(layout.getTemporaryDirectory());
         } catch (IOException exception) {
@@ -155,7 +167,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     @Override
     public synchronized void reinitialize() throws IOException {
-        List<Path> files = listSnapshots();
+        List<Path> files = snapshotWriter.listSnapshots();
         if (!files.isEmpty()) {
             SnapshotFile snapshot = SnapshotFile.readFile(files.getFirst());
             recordRange(AppliedRange.fromPosition(
@@ -205,10 +217,6 @@ final class StateMachineAdapter extends BaseStateMachine {
             gate.reportFailure(exception);
             throw new UncheckedIOException(exception);
         }
-    }
-
-    private List<Path> listSnapshots() throws IOException {
-        return SnapshotFile.selectFiles(DurableFiles.listDirectory(layout.getSnapshotDirectory()));
     }
 
     private static SnapshotInfo describeSnapshot(Path file, LogPosition position) {

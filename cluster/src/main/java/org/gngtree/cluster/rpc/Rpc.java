@@ -79,6 +79,10 @@ public final class Rpc {
         return transport.findRelease(address);
     }
 
+    public String getLocalAddress() {
+        return localAddress;
+    }
+
     public TrafficMeter getTrafficMeter() {
         return trafficMeter;
     }

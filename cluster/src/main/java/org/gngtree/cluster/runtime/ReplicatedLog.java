@@ -3,6 +3,7 @@ package org.gngtree.cluster.runtime;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One coordinator's member of the consensus group. No method blocks; failures complete the future exceptionally. */
 public interface ReplicatedLog {
@@ -48,7 +49,8 @@ public interface ReplicatedLog {
         /** Applies a committed command that was appended in {@code term}. */
         byte[] applyCommand(long term, byte[] command);
 
-        byte[] createSnapshot();
+        /** Returns the encoder of the current state, which may run on another thread during later calls. */
+        Supplier<byte[]> captureSnapshot();
 
         /** Replaces the whole state. */
         void restoreSnapshot(byte[] snapshot);

@@ -62,7 +62,9 @@ public interface Scheduler {
         /** File reads, writes and fsync that mostly wait for the device: many threads. */
         DISK,
         /** Reading and parsing import sources, which may stall: the priority of {@link #BACKGROUND}, one thread per call. */
-        SOURCE
+        SOURCE,
+        /** Encoding and decoding catalog snapshots, for which heartbeats wait: normal priority, one thread per call. */
+        CATALOG
     }
 
     /** The processor time of this process, and the idle time of the machine averaged over its processors. */

@@ -50,6 +50,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
     private final ExecutorService sourcePool =
             Executors.newCachedThreadPool(createLowPriorityFactory("source", ThreadPriority::lowerToBackground));
+    private final ExecutorService catalogPool = Executors.newCachedThreadPool(createThreadFactory("catalog"));
     private final ExecutorService backgroundPool;
     private long usageNanoTime = System.nanoTime();
     private double idleSeconds;
@@ -135,6 +136,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case QUERY -> queryPool.submitWork(work);
             case EXPENSIVE_QUERY -> expensiveQueryPool.submitWork(work);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
+            case CATALOG -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
             case BACKGROUND -> submitAtLowPriority(backgroundPool, work);
             case SOURCE -> submitAtLowPriority(sourcePool, work);
         };
@@ -152,6 +154,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         queryPool.close();
         expensiveQueryPool.close();
         diskPool.close();
+        catalogPool.close();
         backgroundPool.close();
         sourcePool.shutdownNow();
         timer.shutdownNow();

@@ -80,7 +80,7 @@ final class CatalogFixture {
     /** Checks that a snapshot restores the whole catalog. */
     void checkSnapshot() {
         CatalogStateMachine restored = new CatalogStateMachine();
-        restored.restoreSnapshot(stateMachine.createSnapshot());
+        restored.restoreSnapshot(stateMachine.captureSnapshot().get());
         assertThat(restored.getCatalog()).isEqualTo(getCatalog());
     }
 

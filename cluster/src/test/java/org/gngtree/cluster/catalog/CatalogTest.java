@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
@@ -107,8 +108,9 @@ class CatalogTest {
     void updatesAReplicaByEntriesAndReplacesOneWithAnotherHistory() {
         Catalog replica = getCatalog();
         publishVersion(submitBuild("a", 1));
-        CatalogUpdate byEntries = stateMachine.createUpdate(replica.revision(), replica.historyHash());
-        CatalogUpdate bySnapshot = stateMachine.createUpdate(replica.revision(), replica.historyHash() + 1);
+        CatalogUpdate byEntries = stateMachine.createUpdate(replica.revision(), replica.historyHash(), Supplier::get);
+        CatalogUpdate bySnapshot =
+                stateMachine.createUpdate(replica.revision(), replica.historyHash() + 1, Supplier::get);
 
         assertThat(byEntries.entries()).hasSize(2);
         assertThat(byEntries.applyTo(replica)).isEqualTo(getCatalog());

@@ -44,7 +44,7 @@ class HistoryPositionTest {
         for (Long leaderId : leaderIds) {
             stateMachine.applyCommand(1, new LogEntry(1, leaderId, new AgeHistory()).toBytes());
         }
-        stateMachine.restoreSnapshot(stateMachine.createSnapshot());
+        stateMachine.restoreSnapshot(stateMachine.captureSnapshot().get());
         return stateMachine.getCatalog();
     }
 }

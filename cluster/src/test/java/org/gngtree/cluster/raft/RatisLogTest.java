@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,30 @@ class RatisLogTest {
 
             assertThat(group.getLog(leader).getLeaderTerm().orElseThrow()).isGreaterThan(term);
             group.getLog(leader).awaitReadBarrier().join();
+        }
+    }
+
+    @Test
+    void commandsCommitWhileASnapshotIsEncoded() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            group.startGroup(1);
+            CompletableFuture<Void> encoding = group.getStateMachine(0).blockSnapshots();
+            try {
+                group.commitCommands((int) RatisSettings.SNAPSHOT_ENTRY_COUNT);
+                group.commitCommands(10);
+            } finally {
+                encoding.complete(null);
+            }
+
+            LoopbackGroup.waitUntil(
+                    "the snapshot is written",
+                    () -> Stream.of(group.getLayout(0)
+                                    .getSnapshotDirectory()
+                                    .toFile()
+                                    .list())
+                            .anyMatch(name -> name.startsWith("snapshot-")));
+            group.stopMembers(0);
+            group.startGroup(1);
         }
     }
 

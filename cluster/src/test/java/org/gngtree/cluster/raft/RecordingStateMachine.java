@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 
 /** Keeps the first eight bytes of every command, as an id, in log order. */
 final class RecordingStateMachine implements ReplicatedLog.StateMachine {
     private final List<Long> ids = new ArrayList<>();
     private volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
+    private volatile CompletableFuture<Void> encodingPermission = CompletableFuture.completedFuture(null);
 
     synchronized List<Long> getIds() {
         return List.copyOf(ids);
@@ -20,6 +22,12 @@ final class RecordingStateMachine implements ReplicatedLog.StateMachine {
     CompletableFuture<Void> blockCommands() {
         applyPermission = new CompletableFuture<>();
         return applyPermission;
+    }
+
+    /** Blocks the encoding of every snapshot until the returned future is completed, as a large state would. */
+    CompletableFuture<Void> blockSnapshots() {
+        encodingPermission = new CompletableFuture<>();
+        return encodingPermission;
     }
 
     @Override
@@ -32,10 +40,13 @@ final class RecordingStateMachine implements ReplicatedLog.StateMachine {
     }
 
     @Override
-    public synchronized byte[] createSnapshot() {
+    public synchronized Supplier<byte[]> captureSnapshot() {
         ByteBuffer buffer = ByteBuffer.allocate(ids.size() * Long.BYTES);
         ids.forEach(buffer::putLong);
-        return buffer.array();
+        return () -> {
+            encodingPermission.join();
+            return buffer.array();
+        };
     }
 
     @Override

@@ -100,7 +100,7 @@ public final class SimulatedCluster {
     /** Returns an action that resets the log to its present state. The coordinators must be stopped when it runs. */
     public Runnable backUpLog() {
         Runnable restoreLog = logGroup.backUpLog();
-        byte[] snapshot = committedState.createSnapshot();
+        byte[] snapshot = committedState.captureSnapshot().get();
         return () -> {
             restoreLog.run();
             committedState.restoreSnapshot(snapshot);
@@ -109,7 +109,8 @@ public final class SimulatedCluster {
 
     /** Replaces each committed command, as if another release had written the log. All nodes must be stopped. */
     public void rewriteLog(UnaryOperator<Command> rewriter) {
-        committedState.restoreSnapshot(new CatalogStateMachine().createSnapshot());
+        committedState.restoreSnapshot(
+                new CatalogStateMachine().captureSnapshot().get());
         logGroup.rewriteLog((term, bytes) -> {
             LogEntry entry = LogEntry.fromBytes(bytes);
             byte[] rewritten =

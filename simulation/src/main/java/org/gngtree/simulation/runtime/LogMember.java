@@ -171,7 +171,7 @@ final class LogMember implements ReplicatedLog {
             byte[] result = machine.applyCommand(entry.term(), entry.command());
             group.recordResult(appliedCount++, result);
             if (appliedCount % SNAPSHOT_INTERVAL == 0) {
-                group.recordSnapshot(appliedCount, machine.createSnapshot());
+                group.recordSnapshot(appliedCount, machine.captureSnapshot().get());
             }
             if (entry.appender().equals(this)) {
                 process.scheduleEvent(0, () -> entry.result().complete(result));

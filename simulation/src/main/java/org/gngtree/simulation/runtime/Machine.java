@@ -92,13 +92,14 @@ public final class Machine {
     }
 
     long drawWorkNanos(Scheduler.WorkClass workClass) {
-        return loop.getRandom()
-                .drawDelay(
-                        switch (workClass) {
-                            case QUERY, EXPENSIVE_QUERY -> hardware.workNanos() / 10 * searchSlowdown;
-                            case BACKGROUND, SOURCE -> hardware.workNanos() * backgroundSlowdown;
-                            case DISK -> hardware.diskNanos() * diskSlowdown;
-                        });
+        SimulationRandom random = loop.getRandom();
+        return switch (workClass) {
+            case QUERY, EXPENSIVE_QUERY -> random.drawDelay(hardware.workNanos() / 10 * searchSlowdown);
+            case BACKGROUND, SOURCE -> random.drawDelay(hardware.workNanos() * backgroundSlowdown);
+            case DISK -> random.drawDelay(hardware.diskNanos() * diskSlowdown);
+            // Like the application of commands, the coding of the simulation's small catalogs takes no time.
+            case CATALOG -> 0;
+        };
     }
 
     /** The core count, and the typical durations of a unit of background work and of a disk operation. */

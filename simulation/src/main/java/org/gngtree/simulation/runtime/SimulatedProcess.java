@@ -137,13 +137,20 @@ public final class SimulatedProcess implements Scheduler {
     @Override
     public <T> T runWork(WorkClass workClass, Work<T> work) {
         long typicalNanos = machine.drawWorkNanos(workClass);
-        sleepNanos(typicalNanos / 2);
+        sleepForWork(typicalNanos);
         try {
             return work.run();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         } finally {
-            sleepNanos(typicalNanos / 2);
+            sleepForWork(typicalNanos);
+        }
+    }
+
+    /** Half of the duration passes before the work, and half after it. */
+    private void sleepForWork(long durationNanos) {
+        if (durationNanos > 0) {
+            sleepNanos(durationNanos / 2);
         }
     }
 
