@@ -1,4 +1,4 @@
-# Each election restarted the repair delay
+# K101: each election restarted the repair delay
 
 **Found by** independent model testers, as an untried lead; one (operator) then reproduced it.
 

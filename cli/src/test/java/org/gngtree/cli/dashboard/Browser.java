@@ -38,6 +38,7 @@ public final class Browser implements AutoCloseable {
                 .addArguments(
                         "--headless",
                         "--disable-gpu",
+                        "--disable-back-forward-cache",
                         "--disable-quic",
                         "--no-first-run",
                         "--disable-background-networking",

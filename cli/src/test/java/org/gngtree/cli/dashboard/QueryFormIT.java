@@ -232,9 +232,6 @@ class QueryFormIT extends DashboardFixture {
     void showsTheFieldsOfTheTypeThatTheBrowserRestores() throws InterruptedException {
         openForm();
         browser.selectOption("radius");
-        // A held lock keeps the page out of the back/forward cache.
-        browser.runScript(
-                "return new Promise((resolve) => navigator.locks.request('test', () => new Promise(() => resolve())))");
         browser.openPage(getEndpoint() + "/health");
         browser.runScript("history.back()");
         browser.awaitText("#tree-details", "10 rows");
@@ -256,6 +253,9 @@ class QueryFormIT extends DashboardFixture {
         methodNames.forEach(api::deferReply);
         api.deferReply("listImports");
         browser.runScript("""
+                // A request that timed out would free its connection.
+                const createTimeout = AbortSignal.timeout;
+                AbortSignal.timeout = (millis) => (millis > 10_000 ? new AbortController().signal : createTimeout.call(AbortSignal, millis));
                 document.dispatchEvent(new Event('visibilitychange'));
                 ['', '?'].forEach((suffix) => fetch('v1/imports' + suffix, { cache: 'no-store' }).catch(() => null));""");
         searchVector("1 2", "from version 1");
