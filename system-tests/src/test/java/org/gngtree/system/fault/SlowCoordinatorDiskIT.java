@@ -8,16 +8,16 @@ import org.gngtree.system.harness.ProcessCluster;
 import org.gngtree.system.harness.TestDirectories;
 import org.junit.jupiter.api.Test;
 
-/** A vote needs three fsyncs in sequence, which here take longer than the default election timeout. */
+/** The fault delays the fsyncs of files but not of directories, so a vote waits for one, which exceeds the default timeout. */
 @FaultTest
 class SlowCoordinatorDiskIT {
     @Test
     @FullSuiteOnly
-    void electsLeaderWhileEveryFsyncTakesOneSecond() throws Exception {
+    void electsLeaderWhileFsyncsExceedTwoSeconds() throws Exception {
         try (ProcessCluster cluster =
                 new ProcessCluster(TestDirectories.createRunDirectory("slow_coordinator_disks"), 0)) {
             for (NodeProcess coordinator : cluster.getCoordinators()) {
-                coordinator.getFaults().setSyncDelay(Duration.ofSeconds(1));
+                coordinator.getFaults().setSyncDelay(Duration.ofMillis(2100));
             }
 
             cluster.startNodes(cluster.getCoordinators());
