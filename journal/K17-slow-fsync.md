@@ -15,4 +15,5 @@ restart of the coordinators. The one first start without a leader in CI left no 
 
 **Cost.** Six more fsyncs per start. If one disk needs over 170 ms per fsync at a start, failover is slower in proportion.
 
-**Test.** `SlowCoordinatorDiskIT`.
+**Test.** `SlowCoordinatorDiskIT`. Its first version, with 1 s, passed without the fix, because the fault library does not delay the two
+directory fsyncs. With 2.1 s it times out without the fix.

@@ -164,7 +164,17 @@ restarts, disk faults, membership changes and forced recoveries. Counts are meas
 | `5 5 TOLERATED 1 1 2 0 1 0 0` | 501,634 |
 | `5 5 TOLERATED 1 2 1 0 1 0 0` | 4,585,710 |
 
-Bounds that cannot reach a sole voter were not repeated after the last correction, which concerns only that case. Growth
+With the rules of 0.4.0, all rows but the last were explored again without a violation, as were these. An eighth count is that of
+replacements.
+
+| Bounds | States |
+|---|---|
+| `3 3 TOLERATED 0 2 0 1 0 1 2` | 2,139,769 |
+| `3 3 TOLERATED 1 2 0 1 0 0 0 1` | 130,539 |
+| `5 5 TOLERATED 1 1 1 0 0 0 0 1` | 106,658 |
+| `3 1 OLD_CONFIGURATION 0 1 0 1 1 2 0` | 41,416 |
+
+Before that, bounds that cannot reach a sole voter were not repeated after the last correction, which concerns only that case. Growth
 from three to five members was never explored to its end.
 
 ## Further Ratis traps

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,6 +42,7 @@ import org.gngtree.simulation.runtime.SimulatedFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every coordinator returns with an old disk, which consensus cannot notice. No query may then be answered wrongly. */
 class LostHistoryTest {
@@ -139,6 +141,28 @@ class LostHistoryTest {
             assertThat(findErrorCode(workers.getFirst(), ClusterApi::listBuilds))
                     .contains(ErrorCode.RECOVERY_REQUIRED);
         });
+    }
+
+    @Test
+    @ExpectedToFail("K1: restored coordinators take writes if only a stopped minority of the workers has the evidence")
+    void restoredCoordinatorsTakeNoWriteWhileTheOnlyInformedWorkersAreDown() {
+        AtomicReference<Optional<ErrorCode>> errorCode = new AtomicReference<>();
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            Runnable restoreLog = scripted.cluster.backUpLog();
+            List<SimulatedNode> workers = scripted.cluster.listNodes(SimulatedNode::isWorker);
+            workers.subList(0, 3).forEach(worker -> worker.getMachine().killProcess());
+            SimulatedNode coordinator = scripted.cluster.getNode("coordinator-0");
+            scripted.client.callNode(coordinator, api -> api.setRetention(DATASET, 4, null));
+            scripted.client.sleep(Duration.ofSeconds(5));
+            workers.subList(3, 5).forEach(worker -> worker.getMachine().killProcess());
+            restoreCoordinators(restoreLog);
+            workers.subList(0, 3).forEach(scripted.cluster::startNode);
+            scripted.client.sleep(Duration.ofSeconds(30));
+            errorCode.set(findErrorCode(coordinator, api -> api.setRetention(DATASET, 5, null)));
+        });
+
+        assertThat(errorCode.get()).as("the error of the write").isPresent();
     }
 
     @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the files that Ratis wrote for a group of one, where no other member can hide a wrong repair. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -92,6 +93,15 @@ class MemberStorageTest {
 
         assertThatThrownBy(() -> MemberStorage.openStorage(group.createOptions(0), false))
                 .hasMessageContaining("is damaged");
+    }
+
+    /** The power loss also drops the record of the applied entries, which is fsynced once a second. */
+    @Test
+    @ExpectedToFail("K67: zeros in place of entries from the last second before a power loss pass for a torn write")
+    void zerosInPlaceOfUnrecordedEntriesAreDamage() throws IOException {
+        Files.delete(layout.getAppliedHistoryFile());
+
+        zerosInPlaceOfAppliedEntriesAreDamage(4096);
     }
 
     /**

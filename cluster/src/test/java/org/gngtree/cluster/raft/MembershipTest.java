@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the operator's procedures: replacing, removing and adding coordinators, and the forced recovery. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -111,6 +112,18 @@ class MembershipTest {
 
             LoopbackGroup.waitUntil("no leader exists", () -> group.findLeader().isEmpty());
             group.assertNoLeader();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K38: after an address is edited by hand, the process at the old one is still accepted")
+    void processAtFormerAddressCountsAsReplaced() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            RatisOptions.Member former = group.createOptions(1).getLocalMember();
+            group.changeAddresses(1);
+
+            assertThat(new MemberGenerations(group.createOptions(0)).isReplaced(former))
+                    .isTrue();
         }
     }
 
