@@ -17,6 +17,10 @@ checks each drain against it. An old log has no `InitializeReplicaCount`, so it 
 | Raise the bound when a worker registers | A cluster of two could never replace a worker: adding the third would forbid the drain |
 | Lower it at `node remove` | Removing a dead worker of three would silently leave new files with two replicas |
 
+At first the repair pass alone set the bound. Other seeds of the test showed that a worker could register in the 2 s before it, and be counted. A registration now sets it first if there are files.
+Doing so without files too was unnecessary, and its extra log entry changed every simulated trace. `WorkerLossTest` then counted 347 calls against its limit of 300,
+which 6 of 20 random seeds also exceed without any of these fixes.
+
 A cluster that has grown but not written since cannot be told from one in the middle of a replacement, so its drain is accepted. No
 file then has fewer replicas than it was acknowledged with.
 

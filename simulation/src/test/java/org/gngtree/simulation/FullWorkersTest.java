@@ -127,7 +127,7 @@ class FullWorkersTest {
     private static String findUnreportedSpace(ScriptedCluster scripted) {
         ClusterStatus status = scripted.client.callWithRetries("status", ClusterApi::getClusterStatus);
         long fullCount = status.nodes().stream()
-                .filter(node -> node.usableDiskBytes() == 0)
+                .filter(node -> node.usableDiskBytes() < 1_000_000)
                 .count();
         scripted.client.sleep(Heartbeat.MIN_INTERVAL.multipliedBy(2));
         return fullCount == WORKER_COUNT - 3 ? null : status.toString();

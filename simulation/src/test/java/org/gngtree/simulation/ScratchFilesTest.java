@@ -20,10 +20,15 @@ class ScratchFilesTest {
     void cancelledBuildLeavesNoScratchFile() {
         scripted.runUnchecked(() -> {
             scripted.importer.uploadDistinctRows(RowFileScenario.ROW_COUNT);
-            long buildId = scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+            // The reply to the submission may come after the end of the build.
+            scripted.client.startTask(() -> scenario.submitBuild(ExecutionPlan.RowFiles.ON_BUILDER));
             while (scenario.getCallCount("build.shard") == 0) {
                 scripted.client.sleep(Duration.ofNanos(100_000));
             }
+            long buildId = cluster.getCommittedCatalog()
+                    .findActiveBuild()
+                    .orElseThrow()
+                    .id();
             SimulatedNode victim = cluster.getNode("worker-0");
             victim.getMachine().killProcess();
             cluster.getNodes().forEach(node -> node.getMachine().setBackgroundSlowdown(SLOWDOWN));

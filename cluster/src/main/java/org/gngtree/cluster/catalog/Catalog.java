@@ -117,6 +117,21 @@ public record Catalog(
         return epochStart == null ? 0 : epochStart.computeNumberFloor();
     }
 
+    /**
+     * Returns {@link #minReplicaCount}, or the value that the leader is about to give it. {@code configuredWorkerCount} includes removed
+     * workers, so a catalog of an earlier release that has files takes the value from its members.
+     */
+    public int findMinReplicaCount(int configuredWorkerCount) {
+        return minReplicaCount != null
+                ? minReplicaCount
+                : Math.clamp(
+                        blobs.isEmpty()
+                                ? configuredWorkerCount
+                                : listAcceptingWorkers().size(),
+                        1,
+                        MAX_REPLICA_COUNT);
+    }
+
     /** Returns the workers that are not draining, in name order. */
     public List<String> listAcceptingWorkers() {
         return members.values().stream()

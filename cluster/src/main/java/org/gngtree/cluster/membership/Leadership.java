@@ -250,11 +250,24 @@ public final class Leadership {
         return member == null ? 0 : member.descriptor().resolveGeneration();
     }
 
+    /** Sets {@link Catalog#minReplicaCount} unless it has a value. */
+    public void initializeReplicaCount() {
+        Catalog catalog = getCatalog();
+        if (catalog.minReplicaCount() == null) {
+            commitCommand(new MemberCommands.InitializeReplicaCount(
+                    catalog.findMinReplicaCount(node.settings().initialWorkerCount())));
+        }
+    }
+
     private void commitRegistrations() {
         List<Registration> batch = List.copyOf(pendingRegistrations.values());
         batch.forEach(registration ->
                 pendingRegistrations.remove(registration.descriptor().name(), registration));
         if (!batch.isEmpty()) {
+            if (!getCatalog().blobs().isEmpty()) {
+                // Once there are files, the initial value depends on the members.
+                initializeReplicaCount();
+            }
             commitCommand(new MemberCommands.RegisterNodes(batch));
         }
     }

@@ -158,7 +158,6 @@ final class Coordinator {
                 isCurrent,
                 MAINTENANCE_INTERVAL,
                 new RepairPlanner(
-                        node.settings(),
                         leadership,
                         replicator,
                         name -> repair.findMissingRows(name).isEmpty())::planRepairs);

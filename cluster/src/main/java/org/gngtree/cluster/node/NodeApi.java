@@ -53,7 +53,6 @@ import org.gngtree.cluster.query.receiver.QueryService;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.cluster.schedule.Schedules;
-import org.gngtree.cluster.storage.Placement;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.gngtree.core.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
@@ -366,7 +365,7 @@ final class NodeApi implements ClusterApi {
     @Override
     public void setDraining(String worker, boolean draining, @Nullable String idempotencyKey) {
         Catalog catalog = catalogClient.readLatest();
-        int minWorkerCount = Placement.findMinReplicaCount(catalog, node.settings());
+        int minWorkerCount = catalog.findMinReplicaCount(node.settings().initialWorkerCount());
         // Draining a worker that already takes no files leaves as many live ones as before.
         boolean takesFiles =
                 catalog.listAcceptingWorkers().contains(worker) && !catalogClient.hasHeartbeatTimedOut(worker);

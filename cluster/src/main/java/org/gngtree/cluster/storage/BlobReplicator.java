@@ -47,7 +47,7 @@ public final class BlobReplicator {
     private Placements getPlacements(Catalog catalog) {
         Placements cached = cachedPlacements;
         Map<String, Member> members = catalog.members();
-        int minReplicaCount = Placement.findMinReplicaCount(catalog, node.settings());
+        int minReplicaCount = catalog.findMinReplicaCount(node.settings().initialWorkerCount());
         if (cached == null || cached.members() != members || cached.minReplicaCount() != minReplicaCount) {
             cached = new Placements(
                     members,

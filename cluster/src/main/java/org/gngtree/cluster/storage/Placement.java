@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -18,7 +17,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 
 /**
@@ -97,21 +95,6 @@ public final class Placement {
                 IntStream.rangeClosed(1, INDEX_PERMUTATION_COUNT)
                         .mapToObj(rotation -> new StrataOrder(0, rotation))
                         .toList());
-    }
-
-    /**
-     * Returns {@link Catalog#minReplicaCount}, or the value that the leader is about to give it. The configuration counts removed
-     * workers too, so a catalog of an earlier release that has files takes the value from its members.
-     */
-    public static int findMinReplicaCount(Catalog catalog, ClusterSettings settings) {
-        return Objects.requireNonNullElseGet(
-                catalog.minReplicaCount(),
-                () -> Math.clamp(
-                        catalog.blobs().isEmpty()
-                                ? settings.initialWorkerCount()
-                                : catalog.listAcceptingWorkers().size(),
-                        1,
-                        MAX_REPLICA_COUNT));
     }
 
     public int getReplicaCount() {

@@ -16,7 +16,6 @@ import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.MemberCommands;
 import org.gngtree.cluster.catalog.RowOrigin;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.membership.Leadership;
 
 /**
@@ -32,18 +31,13 @@ import org.gngtree.cluster.membership.Leadership;
 public final class RepairPlanner {
     private static final int MAX_CHANGE_COUNT = 2000;
 
-    private final ClusterSettings settings;
     private final Leadership leadership;
     private final BlobReplicator replicator;
     private final Predicate<String> isRestorable;
 
     /** {@code isRestorable} accepts the name of a lost chunk unless the last attempt to restore it has missed rows. */
-    public RepairPlanner(
-            ClusterSettings settings,
-            Leadership leadership,
-            BlobReplicator replicator,
-            Predicate<String> isRestorable) {
-        this.settings = settings;
+    public RepairPlanner(Leadership leadership, BlobReplicator replicator, Predicate<String> isRestorable) {
+
         this.leadership = leadership;
         this.replicator = replicator;
         this.isRestorable = isRestorable;
@@ -51,7 +45,9 @@ public final class RepairPlanner {
 
     /** Commits the replica changes that are due. */
     public void planRepairs() {
-        initializeReplicaCount();
+        if (!leadership.getCatalog().listAcceptingWorkers().isEmpty()) {
+            leadership.initializeReplicaCount();
+        }
         ReplicaHealth health = new ReplicaHealth(leadership);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
@@ -74,14 +70,6 @@ public final class RepairPlanner {
         }
         if (!changes.isEmpty()) {
             leadership.commitCommand(new MemberCommands.ChangeReplicas(changes));
-        }
-    }
-
-    private void initializeReplicaCount() {
-        Catalog catalog = leadership.getCatalog();
-        if (catalog.minReplicaCount() == null && !catalog.listAcceptingWorkers().isEmpty()) {
-            leadership.commitCommand(
-                    new MemberCommands.InitializeReplicaCount(Placement.findMinReplicaCount(catalog, settings)));
         }
     }
 
