@@ -1,7 +1,7 @@
 // The build queue and the schedules.
 
 import { callApi } from './api.js';
-import { isDatasetDeleted } from './datasets.js';
+import { isInputDeleted } from './datasets.js';
 import { createBadge, createElement, createLink, createNote, createTable, setContent } from './dom.js';
 import { formatCompactCount, formatSeconds, formatTime, sumValues } from './format.js';
 
@@ -53,7 +53,7 @@ function createActivityTile(running, queued) {
 function createFailureTile() {
   const lastBuilds = new Map(builds.filter((build) => build.state === 'committed' || build.state === 'failed')
     .map((build) => [build.dataset, build]));
-  const failed = [...lastBuilds.values()].filter((build) => build.state === 'failed' && !isDatasetDeleted(build.dataset));
+  const failed = [...lastBuilds.values()].filter((build) => build.state === 'failed' && !isInputDeleted(build));
   const subject = failed.length === 1 ? failed[0].dataset : `${failed.length} datasets`;
   return failed.length === 0 ? null : [`Last build of ${subject}`, 'failed', 'bad'];
 }

@@ -24,7 +24,12 @@ export async function refreshDatasets() {
   renderDatasets();
 }
 
-export function isDatasetDeleted(name) {
+/** Returns whether the dataset that `build` read is deleted, even if another has its name now. */
+export function isInputDeleted(build) {
+  return datasets !== null && !datasets.some((dataset) => dataset.name === build.dataset && build.id >= dataset.first_build_id);
+}
+
+function isDatasetDeleted(name) {
   return datasets !== null && !datasets.some((dataset) => dataset.name === name);
 }
 

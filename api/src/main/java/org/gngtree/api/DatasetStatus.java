@@ -9,6 +9,7 @@ import java.util.List;
  * @param normalized whether every row was scaled to length 1
  * @param generation greater than that of any deleted dataset that had the same name and any rows. A read that names it
  *     as its {@code knownGeneration} is never answered from such a dataset, even by a node that has missed the deletion.
+ * @param firstBuildId builds with a lower id read none of the dataset's files, such as those of a deleted dataset with the same name
  */
 public record DatasetStatus(
         String name,
@@ -18,7 +19,8 @@ public record DatasetStatus(
         List<String> columnNames,
         boolean normalized,
         List<Version> versions,
-        long generation) {
+        long generation,
+        long firstBuildId) {
 
     /** A retained version. After a rollback, two versions have the same {@code buildId}. */
     public record Version(long version, long buildId, long rowCount, String treeDigest) {}

@@ -55,7 +55,7 @@ class BuildTimerTest {
     /** Times a build whose first submission fails with a retryable error. */
     private RebuildReport timeBuild(Supplier<BuildState> states, Duration timeout) throws InterruptedException {
         ClusterApi api = FakeApi.createApi(Map.of(
-                "getDataset", _ -> new DatasetStatus("prints", 2, 10, 2, List.of(), false, List.of(), 1),
+                "getDataset", _ -> new DatasetStatus("prints", 2, 10, 2, List.of(), false, List.of(), 1, 1),
                 "submitBuild",
                         arguments -> {
                             idempotencyKeys.add(arguments[2]);

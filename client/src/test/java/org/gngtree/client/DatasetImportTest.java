@@ -141,7 +141,7 @@ class DatasetImportTest {
             return Reply.createSuccess(
                     request.line().endsWith("/imports")
                             ? SESSION
-                            : new DatasetStatus("prints", 2, 0, 2, List.of(), false, List.of(), 1));
+                            : new DatasetStatus("prints", 2, 0, 2, List.of(), false, List.of(), 1, 1));
         });
     }
 }

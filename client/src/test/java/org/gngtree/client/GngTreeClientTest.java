@@ -32,7 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(50)
 class GngTreeClientTest {
-    private static final DatasetStatus DATASET = new DatasetStatus("prints", 2, 3, 2, List.of(), false, List.of(), 1);
+    private static final DatasetStatus DATASET =
+            new DatasetStatus("prints", 2, 3, 2, List.of(), false, List.of(), 1, 1);
     private static final GenerateRequest GENERATE_REQUEST = new GenerateRequest(3, "uniform", 1, 2, null);
     private static final Reply SUCCESS = Reply.createSuccess(DATASET);
     private static final Reply NO_LEADER = Reply.createError(ErrorCode.UNAVAILABLE, "no leader");

@@ -113,7 +113,7 @@ class WriteRequestTest {
         cluster.addNode(request -> Reply.createSuccess(
                 request.line().endsWith("/imports")
                         ? new ImportSession(1, 10, true, false, List.of(), List.of())
-                        : new DatasetStatus("d", 1, 0, 2, List.of(), false, List.of(), 1)));
+                        : new DatasetStatus("d", 1, 0, 2, List.of(), false, List.of(), 1, 1)));
 
         try (DatasetImport rows = DatasetImport.begin(cluster.createClient(), "d", new ImportRequest(1, 0))) {
             rows.commitRows();

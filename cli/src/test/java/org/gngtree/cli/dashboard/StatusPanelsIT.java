@@ -44,6 +44,15 @@ class StatusPanelsIT extends DashboardFixture {
     }
 
     @Test
+    void omitsTheFailedBuildOfAnEarlierDatasetWithTheSameName() throws InterruptedException {
+        api.setBuilds(formatBuild(1, "prints", FAILED));
+        openDashboard();
+        browser.awaitText("#summary .bad", "Last build of printsfailed");
+        api.setDatasets("{name: 'prints', dimension: 2, versions: [], first_build_id: 3}");
+        refreshUntil("#summary", "idle");
+    }
+
+    @Test
     void distinguishesAPendingHeartbeatFromANodeThatIsDown() throws InterruptedException {
         api.setNodes(9, formatWorker("worker-0", "alive: true"), formatWorker("worker-1", "heartbeat_pending: true"));
         openDashboard();

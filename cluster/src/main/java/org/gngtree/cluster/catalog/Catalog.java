@@ -247,7 +247,10 @@ public record Catalog(
                 schema.columnNames(),
                 schema.normalized(),
                 versions,
-                getGeneration(name));
+                getGeneration(name),
+                dataset.input().files().isEmpty()
+                        ? lastId + 1
+                        : dataset.input().files().getFirst().firstBuildId());
     }
 
     /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.ErrorCode;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,14 @@ class RefusedRequestTest {
         assertThat(REQUEST.findRefusal(fixture.getCatalog())).isPresent();
         fixture.applyCommand(new AgeHistory());
         assertThat(REQUEST.findRefusal(fixture.getCatalog())).isEmpty();
+    }
+
+    @Test
+    void recordedMessageIsBounded() {
+        assertThat(Refusal.fromError(new ApiException(ErrorCode.INVALID_REQUEST, "no column " + "x".repeat(1 << 20)))
+                        .message())
+                .startsWith("no column x")
+                .hasSizeLessThan(5000);
     }
 
     @Test

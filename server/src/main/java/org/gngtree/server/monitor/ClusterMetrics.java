@@ -118,8 +118,9 @@ final class ClusterMetrics {
         String[] tags = {"dataset", dataset.name()};
         gauges.addValue("gngtree.dataset.rows", "The rows of the dataset", dataset.rowCount(), tags);
         builds.reversed().stream()
-                .filter(build ->
-                        build.dataset().equals(dataset.name()) && build.state().isFinal())
+                .filter(build -> build.dataset().equals(dataset.name())
+                        && build.id() >= dataset.firstBuildId()
+                        && build.state().isFinal())
                 .findFirst()
                 .ifPresent(build -> gauges.addFlag(
                         "gngtree.dataset.last.build.failed",

@@ -106,7 +106,7 @@ class MonitoringTest {
         fixture.results.put(
                 "listDatasets",
                 List.of(new DatasetStatus(
-                        "d", 2, 90, 2, List.of(), false, List.of(new DatasetStatus.Version(6, 1, 80, "")), 1)));
+                        "d", 2, 90, 2, List.of(), false, List.of(new DatasetStatus.Version(6, 1, 80, "")), 1, 1)));
         fixture.results.put(
                 "listSchedules",
                 List.of(new ScheduleStatus(
@@ -141,6 +141,12 @@ class MonitoringTest {
                         "gngtree_member_usable_disk_bytes{node=\"worker-0\",role=\"worker\"} 5000.0")
                 .doesNotContain("alive{node=\"worker-1", "disk_bytes{node=\"worker-1")
                 .containsPattern("gngtree_build_age_seconds\\{state=\"running\"} 1\\d\\d\\d\\.");
+
+        fixture.results.put(
+                "listDatasets", List.of(new DatasetStatus("d", 2, 90, 2, List.of(), false, List.of(), 2, 3)));
+        assertThat(sendAs(queryToken, "GET /metrics", "").body())
+                .as("the metrics of a dataset that was created again after build 2")
+                .doesNotContain("last_build_failed");
 
         failCall("listBuilds");
         assertThat(sendAs(queryToken, "GET /metrics", "").body())

@@ -312,7 +312,7 @@ final class SampleHistory {
 
     private DatasetStatus getDataset() {
         List<DatasetStatus.Version> retained = versions.subList(Math.max(0, versions.size() - 2), versions.size());
-        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained, 1);
+        return new DatasetStatus("sample", DIMENSION, getRows().getRowCount(), 2, List.of(), false, retained, 1, 1);
     }
 
     private void addCall(String client, Request request, int attemptCount, Object reply) {
