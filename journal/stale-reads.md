@@ -66,6 +66,6 @@ A peer's update passes the same check as the leader's, so it must include the re
 too, which saves sending a snapshot that would be refused. Each node keeps the last 2 MiB of entries for this.
 
 A read that waits for a revision used to wait for the search for a leader, which takes 8 s. It now continues as soon as the
-replica has the revision from either source. A restarted node takes no part: its peers may all lag, so only a leader can tell it
-that it has caught up. A commit that no reachable node has applied stays invisible until there is a leader, and no file is
+replica has the revision from either source. A restarted node takes no part: its peers may all lag, so only a leader or a
+[quorum read](K15-queries-without-leader.md) can tell it that it has caught up. A commit that no reachable node has applied stays invisible until there is a leader, and no file is
 deleted on its account.

@@ -21,10 +21,12 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.QueryBatchRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Deletes and recreates a dataset while one worker cannot learn of it, and sends that worker every read that it serves
@@ -88,6 +90,32 @@ class RecreatedDatasetTest {
             healing.run();
             assertReads(newGeneration, newGeneration, NEW_ROW_COUNT);
             assertReads(Long.MAX_VALUE, newGeneration, NEW_ROW_COUNT);
+        });
+    }
+
+    /** See journal/K13-stale-reads-without-time-bound.md. */
+    @Test
+    @ExpectedToFail("K13: a node that is cut off from all others reads from a deleted dataset without a time bound")
+    void cutOffWorkerRefusesTheDeletedDatasetWithinTenMinutes() {
+        scenario.runChecks(() -> importRows(OLD_ROW_COUNT), () -> {
+            Catalog catalog = scenario.cluster.getCommittedCatalog();
+            String name =
+                    catalog
+                            .requireBlob(catalog.requireDataset(DATASET)
+                                    .input()
+                                    .findChunk(7)
+                                    .blobName())
+                            .replicas()
+                            .stream()
+                            .filter(replica -> !replica.equals("worker-0"))
+                            .findFirst()
+                            .orElseThrow();
+            scenario.cluster.getNetwork().addPartition((source, target) -> source.equals(name) != target.equals(name));
+            recreateDataset();
+            client.sleep(Duration.ofMinutes(10));
+
+            assertThatThrownBy(() -> client.callNode(scenario.cluster.getNode(name), api -> api.getRow(DATASET, 7)))
+                    .isInstanceOf(ApiException.class);
         });
     }
 

@@ -47,6 +47,7 @@ public final class CatalogClient {
     private final Tasks tasks;
     private final Rpc rpc;
     private final SnapshotTransfer snapshotTransfer;
+    private final HistoryMarker historyMarker;
     private final CatalogReplica replica;
     /** Concurrent callers share one request, so that the leader sends a large update to this node only once. */
     private final SharedAction sharedSync = new SharedAction(this::synchronizeWithHeartbeat);
@@ -56,7 +57,7 @@ public final class CatalogClient {
     private volatile boolean isSynchronized;
     private volatile boolean hasFollowedConfirmedLeader;
     private volatile @Nullable String unconfirmedReason;
-    private volatile long lastSyncNanoTime;
+    private volatile @Nullable Long lastSyncNanoTime;
     private volatile Set<String> timedOutNodes = Set.of();
     private volatile Set<String> slowNodes = Set.of();
     private volatile Set<String> lowSpaceNodes = Set.of();
@@ -73,6 +74,7 @@ public final class CatalogClient {
             HistoryMarker historyMarker) {
         this.nodeName = nodeName;
         this.generation = generation;
+        this.historyMarker = historyMarker;
         this.snapshotTransfer = new SnapshotTransfer(scheduler, rpc);
         this.replica = new CatalogReplica(historyMarker, snapshotTransfer);
         this.configuredAddresses = coordinatorAddresses;
@@ -105,6 +107,11 @@ public final class CatalogClient {
         return isSynchronized;
     }
 
+    /** Records that a {@link QuorumRead} has given the replica every committed version. */
+    void markSynchronized() {
+        isSynchronized = true;
+    }
+
     /** Returns whether this process has been updated by a leader whose history was known to be the latest. */
     boolean hasFollowedConfirmedLeader() {
         return hasFollowedConfirmedLeader;
@@ -117,8 +124,10 @@ public final class CatalogClient {
 
     /** Returns whether the reply to the next heartbeat is at most {@code maxDelay} late. */
     boolean hasLeaderContact(Duration maxDelay) {
+        Long syncNanoTime = lastSyncNanoTime;
         return isSynchronized
-                && !tasks.hasElapsed(lastSyncNanoTime, getHeartbeatInterval().plus(maxDelay));
+                && syncNanoTime != null
+                && !tasks.hasElapsed(syncNanoTime, getHeartbeatInterval().plus(maxDelay));
     }
 
     /** Returns whether the leader last reported that it has no recent heartbeat from {@code node}. */
@@ -167,6 +176,11 @@ public final class CatalogClient {
             throw new ApiException(ErrorCode.UNAVAILABLE, "catalog revision " + revision + " does not exist");
         }
         return catalog;
+    }
+
+    /** Waits briefly until the disk names the applied revision, which proves to a {@link QuorumRead} that it is committed. */
+    public void flushAppliedRevision() {
+        historyMarker.flushHistory();
     }
 
     /** Returns the replica once it meets {@code condition}, for which a peer can suffice, or else the latest catalog. */

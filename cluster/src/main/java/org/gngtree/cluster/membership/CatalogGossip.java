@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches committed catalog revisions from random peers while no leader answers. A revision that one of n nodes has reaches
  * all in O(log n) rounds, and a node receives one request per round on average. See journal/stale-reads.md.
  *
- * <p>A node takes part only once a leader has answered it, because no peer can tell it that it has caught up after a restart.
+ * <p>A node takes part only once a leader or a {@link QuorumRead} has answered it, because no peer can tell it that it has caught up after a restart.
  */
 public final class CatalogGossip {
     private static final RpcMethod<FetchRequest, FetchReply> FETCH = RpcMethod.define(

@@ -72,6 +72,11 @@ final class CatalogReplica {
         });
     }
 
+    /** Moves to {@code committed}, a catalog of {@code epoch}, unless the replica has reached it. */
+    void adoptCatalog(long epoch, Catalog committed) {
+        installUpdate(epoch, committed, new CatalogUpdate(null, committed.revision(), List.of()));
+    }
+
     private synchronized boolean includesUpdate(long epoch, CatalogUpdate update) {
         return epoch == getAppliedRevision().epoch()
                 && update.findEndRevision() <= getCatalog().revision();

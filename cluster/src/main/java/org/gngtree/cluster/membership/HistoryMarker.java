@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.cluster.catalog.HistoryPosition;
@@ -20,11 +21,12 @@ import org.jspecify.annotations.Nullable;
  * applied-<epoch>-<leader id>-<revision>}. A rename is atomic and needs no free space. Thread-safe.
  *
  * <p>The file is written in the background, so that a slow or failed disk cannot delay the catalog. A marker that lags
- * or is lost only weakens this node's evidence against a stale leader.
+ * or is lost only weakens this node's evidence against a stale leader, and for a {@link QuorumRead}.
  */
 public final class HistoryMarker {
     private static final Pattern FILE_NAME = Pattern.compile("applied-(\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})");
     private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
     private final Disk disk;
     private final Scheduler scheduler;
@@ -33,6 +35,12 @@ public final class HistoryMarker {
 
     /** Whether a thread is saving. Guarded by this marker. */
     private boolean isSaving;
+
+    /** Completes when a save that starts later has ended. Guarded by this marker. */
+    private CompletableFuture<Void> nextSave = new CompletableFuture<>();
+
+    /** Completes to end the pause before the next save. Guarded by this marker. */
+    private CompletableFuture<Void> flushRequest = new CompletableFuture<>();
 
     /** Null while the name on disk is unknown. Only the saving thread uses it. */
     private @Nullable String savedName;
@@ -62,6 +70,19 @@ public final class HistoryMarker {
         }
     }
 
+    /** Waits until the applied history is saved, for at most {@link #FLUSH_TIMEOUT}. */
+    void flushHistory() {
+        CompletableFuture<Void> save;
+        synchronized (this) {
+            if (!isSaving) {
+                return;
+            }
+            save = nextSave;
+            flushRequest.complete(null);
+        }
+        new Tasks(scheduler).awaitDone(save, FLUSH_TIMEOUT);
+    }
+
     private void loadFile() {
         if (current != null) {
             return;
@@ -84,14 +105,24 @@ public final class HistoryMarker {
 
     private void saveChanges() {
         while (true) {
+            CompletableFuture<Void> save;
+            CompletableFuture<Void> flush = new CompletableFuture<>();
+            synchronized (this) {
+                save = nextSave;
+                nextSave = new CompletableFuture<>();
+                flushRequest = flush;
+            }
             AppliedRevision history = getHistory();
             boolean isSaved = Tasks.tryAction(
                     "Saving the applied revision",
                     () -> scheduler.runWork(Scheduler.WorkClass.DISK, () -> saveFile(history)));
-            scheduler.startTimer(SAVE_INTERVAL).join();
+            save.complete(null);
+            new Tasks(scheduler).awaitDone(flush, SAVE_INTERVAL);
             synchronized (this) {
                 if (isSaved && history.equals(current)) {
                     isSaving = false;
+                    nextSave.complete(null);
+                    nextSave = new CompletableFuture<>();
                     return;
                 }
             }

@@ -12,6 +12,7 @@ import org.gngtree.cluster.label.LabelStore;
 import org.gngtree.cluster.membership.CatalogGossip;
 import org.gngtree.cluster.membership.HeartbeatSender;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.QuorumRead;
 import org.gngtree.cluster.migration.ShardConverter;
 import org.gngtree.cluster.monitor.QueryCounters;
 import org.gngtree.cluster.monitor.QueryStatisticsCollector;
@@ -60,6 +61,7 @@ public final class ClusterNode {
     private final BuildServices buildServices;
     private final BuildRecorder recorder;
     private final @Nullable Coordinator coordinator;
+    private final QuorumRead quorumRead;
     private final QueryCounters queryCounters;
     private final ClusterApi api;
 
@@ -94,6 +96,7 @@ public final class ClusterNode {
         new ChunkRestorer(node, store).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
+        quorumRead = new QuorumRead(node, log);
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(
                 node,
@@ -124,6 +127,7 @@ public final class ClusterNode {
                             node, () -> diskProbe.isUnusable() ? Optional.empty() : Optional.of(reconciler.getReport()))
                     .start();
             new CatalogGossip(node).start();
+            quorumRead.start();
             startMaintenance("Detecting pauses", catalogReader::checkForPause);
             startMaintenance("Loading versions", versionLoader::preloadLatestVersions);
             if (coordinator == null) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -73,6 +74,17 @@ record SegmentFile(
                 directory.resolve(formatClosedName(entry.getIndex(), entry.getIndex())), content.array());
     }
 
+    /** Returns the valid entries. */
+    List<LogEntryProto> parseEntries() throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (int offset = HEADER.length;
+                entries.size() < terms.size();
+                offset += computeRecordSize(entries.getLast())) {
+            entries.add(Objects.requireNonNull(parseRecord(validBytes, offset)));
+        }
+        return entries;
+    }
+
     long getLastIndex() {
         return firstIndex + terms.size() - 1;
     }
@@ -103,8 +115,7 @@ record SegmentFile(
             }
             terms.add(entry.getTerm());
             configuration = entry.hasConfigurationEntry() ? entry : configuration;
-            int entrySize = entry.getSerializedSize();
-            offset += CodedOutputStream.computeUInt32SizeNoTag(entrySize) + entrySize + Integer.BYTES;
+            offset += computeRecordSize(entry);
         }
         boolean damaged =
                 lastIndex == Long.MAX_VALUE ? isDamagedAt(bytes, offset) : firstIndex + terms.size() <= lastIndex;
@@ -149,6 +160,11 @@ record SegmentFile(
         return ByteBuffer.wrap(bytes).getInt(endOffset) == computeChecksum(bytes, offset, endOffset - offset)
                 ? LogEntryProto.parser().parseFrom(bytes, entryOffset, (int) entrySize)
                 : null;
+    }
+
+    private static int computeRecordSize(LogEntryProto entry) {
+        int entrySize = entry.getSerializedSize();
+        return CodedOutputStream.computeUInt32SizeNoTag(entrySize) + entrySize + Integer.BYTES;
     }
 
     private static int computeChecksum(byte[] bytes, int offset, int size) {

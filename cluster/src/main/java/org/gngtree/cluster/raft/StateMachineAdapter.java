@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -67,6 +68,11 @@ final class StateMachineAdapter extends BaseStateMachine {
         return Message.valueOf(COMMAND_PREFIX.concat(ByteString.copyFrom(command)));
     }
 
+    static Optional<byte[]> decodeCommand(LogEntryProto entry) {
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        return data.startsWith(COMMAND_PREFIX) ? Optional.of(data.substring(1).toByteArray()) : Optional.empty();
+    }
+
     /** Returns whether {@link #takeSnapshot} has a large log to compact, or a written snapshot to report. */
     boolean needsSnapshotRequest() {
         return snapshotWriter.isIdle()
@@ -83,19 +89,19 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        Optional<byte[]> command = decodeCommand(entry);
         recordRange(AppliedRange.fromEntry(entry));
         Message reply = Message.EMPTY;
-        if (data.startsWith(COMMAND_PREFIX)) {
+        if (command.isPresent()) {
             try {
-                reply = Message.valueOf(ByteString.copyFrom(stateMachine.applyCommand(
-                        entry.getTerm(), data.substring(1).toByteArray())));
+                reply = Message.valueOf(ByteString.copyFrom(stateMachine.applyCommand(entry.getTerm(), command.get())));
             } catch (RuntimeException exception) {
                 gate.reportFailure(exception);
                 throw exception;
             }
         }
-        bytesSinceSnapshot.addAndGet(data.size());
+        bytesSinceSnapshot.addAndGet(
+                entry.getStateMachineLogEntry().getLogData().size());
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(reply);
     }

@@ -1,9 +1,11 @@
 package org.gngtree.cluster.runtime;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One coordinator's member of the consensus group. No method blocks; failures complete the future exceptionally. */
 public interface ReplicatedLog {
@@ -36,6 +38,26 @@ public interface ReplicatedLog {
 
     /** Removes the stopped coordinator {@code name} from the group, if it is a member. Works on the leader only. */
     CompletableFuture<Void> removeMember(String name);
+
+    /** Reads this member's disk, even before the member has started. Fails if the log is empty or known to lack entries. */
+    CompletableFuture<StoredLog> readStoredLog();
+
+    /**
+     * What one member has stored. It includes every entry that the member has acknowledged, unless the disk is an old copy.
+     *
+     * @param lastTerm identifies the contents together with {@code lastIndex}
+     * @param voterSets the names of the voters, and during a change of the group also those of the previous ones
+     * @param commands the commands after {@code snapshot}, of which the last ones may be uncommitted
+     */
+    record StoredLog(
+            long lastTerm,
+            long lastIndex,
+            List<List<String>> voterSets,
+            byte @Nullable [] snapshot,
+            List<StoredCommand> commands) {}
+
+    /** The arguments of {@link StateMachine#applyCommand}. */
+    record StoredCommand(long term, byte[] bytes) {}
 
     /** Messaging between coordinators that works while their consensus ports are closed. */
     @FunctionalInterface

@@ -153,6 +153,14 @@ final class LoopbackGroup implements Closeable {
         return running.get(index).log();
     }
 
+    /** Waits for the snapshot that the member writes in the background. */
+    void awaitSnapshot(int index) {
+        waitUntil(
+                "a snapshot is written",
+                () -> Stream.of(getLayout(index).getSnapshotDirectory().toFile().list())
+                        .anyMatch(name -> name.startsWith("snapshot-")));
+    }
+
     RecordingStateMachine getStateMachine(int index) {
         return running.get(index).stateMachine();
     }

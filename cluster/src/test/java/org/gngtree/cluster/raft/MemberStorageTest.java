@@ -38,6 +38,7 @@ class MemberStorageTest {
         group = new LoopbackGroup(root, 1);
         layout = group.getLayout(0);
         group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT + 2000);
+        group.awaitSnapshot(0);
         group.stopMembers(0);
     }
 

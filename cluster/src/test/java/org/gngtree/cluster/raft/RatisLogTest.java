@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
+import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,15 +49,39 @@ class RatisLogTest {
                 encoding.complete(null);
             }
 
-            LoopbackGroup.waitUntil(
-                    "the snapshot is written",
-                    () -> Stream.of(group.getLayout(0)
-                                    .getSnapshotDirectory()
-                                    .toFile()
-                                    .list())
-                            .anyMatch(name -> name.startsWith("snapshot-")));
+            group.awaitSnapshot(0);
             group.stopMembers(0);
             group.startGroup(1);
+        }
+    }
+
+    @Test
+    void storedLogHasAllCommandsWhileTheMemberWaitsForTheOthers() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT + 100);
+            group.awaitSnapshot(leader);
+            group.commitCommands(10);
+            List<Long> expectedIds = group.getStateMachine(leader).getIds();
+            group.stopMembers(group.listIndexes());
+            group.startMembers(leader);
+            LoopbackGroup.waitUntil(
+                    "the files are open",
+                    () -> group.getLog(leader)
+                            .readStoredLog()
+                            .handle((log, _) -> log != null)
+                            .join());
+
+            ReplicatedLog.StoredLog stored =
+                    group.getLog(leader).readStoredLog().join();
+
+            RecordingStateMachine replayed = new RecordingStateMachine();
+            replayed.restoreSnapshot(stored.snapshot());
+            stored.commands().forEach(command -> replayed.applyCommand(command.term(), command.bytes()));
+            assertThat(replayed.getIds()).isEqualTo(expectedIds);
+            assertThat(stored.voterSets())
+                    .singleElement()
+                    .satisfies(voters -> assertThat(voters).hasSize(3));
+            assertThat(group.getLog(leader).isVoting()).isFalse();
         }
     }
 

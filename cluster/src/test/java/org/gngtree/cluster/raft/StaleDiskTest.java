@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gngtree.core.io.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -129,6 +130,7 @@ class StaleDiskTest {
     void damagedFilesAfterPowerLossAreReplaced(String fileNamePattern) throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             int leader = group.startGroup((int) RatisSettings.SNAPSHOT_ENTRY_COUNT + 2000);
+            IntStream.of(group.listIndexes()).forEach(group::awaitSnapshot);
             group.isolateMember((leader + 1) % 3);
             group.commitCommands(10);
             for (boolean truncated : List.of(false, true)) {

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ public final class LogGroup {
     private final List<Entry> uncommittedEntries = new ArrayList<>();
     private final Map<Integer, byte[]> results = new HashMap<>();
     private final NavigableMap<Integer, byte[]> snapshots = new TreeMap<>();
+
+    /** The number of committed entries that each member has received. */
+    private final Map<String, Integer> storedCounts = new HashMap<>();
+
     private final Set<Long> supersededEpochs = new TreeSet<>();
     private @Nullable LogMember leader;
     private long term;
@@ -152,6 +157,33 @@ public final class LogGroup {
         return snapshots.lastEntry();
     }
 
+    /** A log ends before the entries that were committed while its member was down or cut off. Only their appender has uncommitted ones. */
+    ReplicatedLog.StoredLog readStoredLog(String name) {
+        int storedCount = Math.min(storedCounts.getOrDefault(name, 0), committedEntries.size());
+        Map.Entry<Integer, byte[]> snapshot = snapshots.floorEntry(storedCount);
+        int snapshotCount = snapshot == null ? 0 : snapshot.getKey();
+        List<ReplicatedLog.StoredCommand> commands = Stream.concat(
+                        committedEntries.subList(snapshotCount, storedCount).stream(),
+                        uncommittedEntries.stream()
+                                .filter(entry -> entry.appender
+                                        .getProcess()
+                                        .getMachine()
+                                        .getName()
+                                        .equals(name)))
+                .map(entry -> new ReplicatedLog.StoredCommand(entry.term, entry.command))
+                .toList();
+        return new ReplicatedLog.StoredLog(
+                term,
+                (long) snapshotCount + commands.size(),
+                List.of(List.copyOf(members.keySet())),
+                snapshot == null ? null : snapshot.getValue(),
+                commands);
+    }
+
+    private void storeEntries(LogMember member) {
+        storedCounts.put(member.getProcess().getMachine().getName(), committedEntries.size());
+    }
+
     void recordResult(int index, byte[] result) {
         requireEqual(results.putIfAbsent(index, result), result, "results of entry " + index);
     }
@@ -180,6 +212,9 @@ public final class LogGroup {
         List<Entry> prefix = List.copyOf(uncommittedEntries.subList(0, entryCount));
         uncommittedEntries.clear();
         committedEntries.addAll(prefix);
+        listRunningMembers().stream()
+                .filter(member -> isConnected(committer, member))
+                .forEach(this::storeEntries);
         prefix.forEach(entry -> observer.observeCommit(committer.getProcess().getMachine(), entry.term, entry.command));
     }
 
@@ -191,6 +226,7 @@ public final class LogGroup {
             commitEntries();
             for (LogMember member : runningMembers) {
                 if (isConnected(current, member)) {
+                    storeEntries(member);
                     member.followLeader();
                 }
             }

@@ -81,6 +81,12 @@ final class LogMember implements ReplicatedLog {
         return runWithQuorum(() -> group.removeMember(name));
     }
 
+    @Override
+    public CompletableFuture<StoredLog> readStoredLog() {
+        return CompletableFuture.completedFuture(
+                group.readStoredLog(process.getMachine().getName()));
+    }
+
     void startVoting() {
         voting = true;
     }

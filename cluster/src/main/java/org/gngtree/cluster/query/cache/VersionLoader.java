@@ -44,10 +44,11 @@ public final class VersionLoader {
         this.shards = shards;
         this.roles = roles;
         node.rpc().registerHandler(LOAD, this::loadLocalFiles);
-        node.rpc()
-                .registerHandler(
-                        ACTIVATE,
-                        revision -> node.catalogClient().awaitRevision(revision).revision());
+        node.rpc().registerHandler(ACTIVATE, revision -> {
+            long appliedRevision = node.catalogClient().awaitRevision(revision).revision();
+            node.catalogClient().flushAppliedRevision();
+            return appliedRevision;
+        });
     }
 
     /** Loads the manifest on all nodes and each index on its first healthy replica. Returns the files that each node confirms. */
