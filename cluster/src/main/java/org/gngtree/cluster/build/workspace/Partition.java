@@ -11,12 +11,15 @@ import org.gngtree.cluster.catalog.Chunk;
  * @param replicaOffset rotates the chunk's replica list, so that the slices of one chunk use different workers
  */
 public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffset) {
-    /** Cuts {@code chunks} into at least {@code partitionCount} slices as far as there are rows, one or more each. */
+    /** Each partition has a fixed cost in every pass, and more slices than this balance the holders of a chunk no better. */
+    private static final int MAX_SLICES_PER_CHUNK = 256;
+
+    /** Cuts {@code chunks} into at least {@code partitionCount} slices, as far as their rows and the limit per chunk allow, and one or more each. */
     static List<Partition> sliceChunks(List<Chunk> chunks, int partitionCount) {
         List<Partition> partitions = new ArrayList<>();
         for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
             Chunk chunk = chunks.get(chunkIndex);
-            int sliceCount = Math.clamp(Math.ceilDiv(partitionCount - chunkIndex, chunks.size()), 1, chunk.rowCount());
+            int sliceCount = Math.clamp(Math.ceilDiv(partitionCount - chunkIndex, chunks.size()), 1, Math.min(chunk.rowCount(), MAX_SLICES_PER_CHUNK));
             for (int slice = 0; slice < sliceCount; slice++) {
                 int start = (int) ((long) chunk.rowCount() * slice / sliceCount);
                 int end = (int) ((long) chunk.rowCount() * (slice + 1) / sliceCount);
