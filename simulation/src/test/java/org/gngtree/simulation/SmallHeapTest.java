@@ -218,6 +218,36 @@ class SmallHeapTest {
         assertThat((long) Collections.max(scratchFileSizes)).isBetween(HEAP_BYTES / 32 / 4, HEAP_BYTES / 32 / 2);
     }
 
+    /** No sort runs once the shards are pulled, so only an index writer can wait for the pool. */
+    @Test
+    void indexWriterReservesItsBuffers() {
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeMessage(
+                    SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+                if (method.equals("build.shard") && reservations.isEmpty()) {
+                    budgets.forEach(budget -> reservations.add(budget.openReservation(MemoryPool.SORTS)));
+                    reservations.forEach(reservation -> reservation.forceResize(HEAP_BYTES));
+                }
+            }
+        });
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 1, null);
+            while (reservations.isEmpty()) {
+                scripted.client.sleep(Duration.ofMillis(10));
+            }
+            scripted.client.sleep(Duration.ofSeconds(10));
+            assertThat(scripted.builds.getStatus(buildId).state()).isNotEqualTo(BuildState.COMMITTED);
+
+            reservations.forEach(MemoryBudget.Reservation::close);
+
+            awaitCommit(scripted, buildId);
+        });
+    }
+
     @Test
     void manifestsOfManyVersionsAreCountedAndEvicted() {
         int versionCount = 8;

@@ -96,7 +96,7 @@ public final class ShardConverter {
             String indexName = key.getIndexName(shardIndex);
             RowFilePlan plan = RowFilePlan.fromExecutionPlan(specification.plan());
             try (ShardFiles files = new ShardFiles(store, plan, indexName, expectedBytes, subtrees)) {
-                files.writeFiles(file);
+                files.writeFiles(file, node.memory());
                 Blob index = file.commitAs(indexName);
                 files.commitCacheFiles();
                 return index;

@@ -35,7 +35,7 @@ public enum MemoryPool {
     BACKGROUND_SEARCHES(1.0 / 8, 64),
     /** Pieces of files or of the shuffle that this node has requested and not yet consumed. */
     TRANSFERS(1.0 / 16, 16),
-    /** Partitions that a worker sorts for the shuffle, and samples that it encodes. */
+    /** Partitions that a worker sorts for the shuffle, samples that it encodes, and the buffers of its index writers. */
     SORTS(1.0 / 8, 16),
     /** Tree node ids, samples and resident rows of builds, which can be recomputed. */
     BUILD_CACHE(1.0 / 4, 0),

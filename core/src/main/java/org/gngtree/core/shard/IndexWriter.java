@@ -5,12 +5,14 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.core.codes.CodeBasis;
+import org.gngtree.core.codes.CodeSegment;
 import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.tree.Subtree;
+import org.gngtree.core.tree.TreeNode;
 
 /** Writes index files. The same subtrees give the same bytes on every machine and at every vector width. */
 public final class IndexWriter {
@@ -18,7 +20,26 @@ public final class IndexWriter {
     private static final int VERSION_INITIAL = 1;
     private static final int BASIS_SAMPLE_ROW_COUNT = 2048;
 
+    /** A segment's codes and their frame, each of at most one byte per value. */
+    private static final int ENCODED_BYTES_PER_VALUE = 2;
+
     private IndexWriter() {}
+
+    /** Returns the memory that {@link #write} takes beside {@code subtrees}: a copy of a leaf or of the basis sample, and one encoded segment. */
+    public static long estimateBufferBytes(List<Subtree> subtrees) {
+        int dimension = subtrees.getFirst().rows().getDimension();
+        int rowCount =
+                subtrees.stream().mapToInt(subtree -> subtree.root().rowCount()).sum();
+        int maxLeafSize = subtrees.stream()
+                .flatMap(subtree -> subtree.root().getLeaves().stream())
+                .mapToInt(TreeNode::rowCount)
+                .max()
+                .orElseThrow();
+        long copiedRowCount = Math.max(maxLeafSize, Math.min(rowCount, BASIS_SAMPLE_ROW_COUNT));
+        long segmentRowCount = Math.min(rowCount, CodeSegment.MAX_ROW_COUNT);
+        return copiedRowCount * (Long.BYTES + (long) dimension * Float.BYTES)
+                + segmentRowCount * dimension * ENCODED_BYTES_PER_VALUE;
+    }
 
     /** Writes only the index file. */
     public static ShardSummary write(OutputStream output, String instanceId, List<Subtree> subtrees)

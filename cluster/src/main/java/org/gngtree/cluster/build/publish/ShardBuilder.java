@@ -128,7 +128,7 @@ public final class ShardBuilder {
         try (TemporaryFile file = store.createTemporaryFile(expectedBytes);
                 ShardFiles files =
                         new ShardFiles(store, plan, name, expectedBytes, buildSubtrees(workspace, request))) {
-            ShardSummary summary = recordStep(request, "Write", () -> files.writeFiles(file));
+            ShardSummary summary = recordStep(request, "Write", () -> files.writeFiles(file, node.memory()));
             Blob expectedBlob = request.expectedBlob();
             if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {
                 throw new IllegalStateException("the rebuilt index file " + name + " differs from the original");

@@ -3,6 +3,8 @@ package org.gngtree.cluster.build.publish;
 import java.util.List;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
@@ -40,8 +42,9 @@ public final class ShardFiles implements AutoCloseable {
         cellFile.createFile(store, indexBytes + (hasRowFile ? rowBytes : 0) + cellBytes);
     }
 
-    /** Writes all files, and commits none. */
-    public ShardSummary writeFiles(TemporaryFile indexFile) {
+    /** Writes all files, and commits none. Waits until {@code memory} has room for the writer's buffers, since the rows fill the task's slot. */
+    public ShardSummary writeFiles(TemporaryFile indexFile, MemoryBudget memory) {
+        try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
         return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
             ShardSummary summary = IndexWriter.write(output, indexName, subtrees, rows -> {
                 rowFile.addRows(rows);
@@ -51,6 +54,7 @@ public final class ShardFiles implements AutoCloseable {
             cellFile.finishOutput();
             return summary;
         });
+        }
     }
 
     /** Stores the row file and the cell file, as far as they were written. */

@@ -2,7 +2,6 @@ package org.gngtree.cluster.build.shuffle;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -104,47 +103,46 @@ final class RowExchange {
 
     void pullRows(Workspace workspace, PullKind kind, Route route, PullRequest request, Consumer<ByteBuffer> sink) {
         Function<Integer, List<String>> replicaOrder = workspace.getOwners().loadReplicaOrder(request.job());
-        new Scatter<Integer, List<ByteBuffer>>(
-                        node.scheduler(),
-                        route.hedgePolicy(),
-                        replicaOrder.andThen(route.targetFunction()),
-                        (worker, partitions) -> pullFromWorker(workspace, worker, route.method(), request, partitions))
-                .limitConcurrency(getCallLimit(workspace, kind))
-                .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
-                .reportStragglersTo(node.catalogClient()::reportStraggler)
-                .streamReplies(
-                        request.partitions(),
-                        replies -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
-                            // On a virtual thread, this copy would delay the queries that share its carrier.
-                            replies.forEach(sink);
-                            return true;
-                        }));
+        // On a virtual thread, the sink's copy would delay the queries that share its carrier.
+        try (PullReplies replies = new PullReplies(reply -> node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> {
+            sink.accept(reply);
+            return true;
+        }))) {
+            new Scatter<Integer, Boolean>(
+                            node.scheduler(),
+                            route.hedgePolicy(),
+                            replicaOrder.andThen(route.targetFunction()),
+                            (worker, partitions) -> {
+                                replies.pullPartitions(
+                                        partitions,
+                                        missing -> callSource(workspace, worker, route.method(), request, missing));
+                                return true;
+                            })
+                    .limitConcurrency(getCallLimit(workspace, kind))
+                    .postponeHedgingWhile(() -> hasSeenSortingSource(workspace))
+                    .reportStragglersTo(node.catalogClient()::reportStraggler)
+                    .streamReplies(request.partitions(), _ -> replies.flushReplies());
+        }
     }
 
-    /** Returns the replies of {@code worker} that together cover {@code partitions}. */
-    private List<ByteBuffer> pullFromWorker(
+    /** Returns one reply of {@code worker}, which covers none of {@code partitions} if it is still sorting. */
+    private ByteBuffer callSource(
             Workspace workspace,
             String worker,
             RpcMethod<PullRequest, ByteBuffer> method,
             PullRequest request,
             List<Integer> partitions) {
-        List<ByteBuffer> replies = new ArrayList<>();
-        for (List<Integer> remaining = partitions; !remaining.isEmpty(); ) {
-            ByteBuffer reply = node.peers().callNode(worker, method, request.forwardFrom(node.getName(), remaining));
-            int count = reply.getInt();
-            if (count > 0) {
-                replies.add(reply);
-                remaining = remaining.subList(count, remaining.size());
-            } else if (node.catalogClient().isSlow(worker)
-                    && remaining.stream()
+        ByteBuffer reply = node.peers().callNode(worker, method, request.forwardFrom(node.getName(), partitions));
+        if (reply.getInt(reply.position()) == 0) {
+            if (node.catalogClient().isSlow(worker)
+                    && partitions.stream()
                             .map(workspace.getOwners().loadReplicaOrder(request.job()))
                             .noneMatch(replicas -> replicas.indexOf(worker) == 0)) {
                 throw new ApiException(ErrorCode.OVERLOADED, worker + " is slow, and has not sorted its partitions");
-            } else {
-                getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();
             }
+            getSortingSources(workspace).lastNanoTime = node.scheduler().getNanoTime();
         }
-        return replies;
+        return reply;
     }
 
     private boolean hasSeenSortingSource(Workspace workspace) {
