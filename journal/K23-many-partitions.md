@@ -8,6 +8,7 @@ with the default (measured, alternating, on a busy machine). The bug's script pa
 **Cause.** Each partition has a fixed cost in every pass, and the hint was followed down to partitions of 20 rows.
 
 **Fix.** A chunk is cut into at most 256 partitions. Only its three holders scan it, so more cannot balance them better. All legal values are still accepted, and the tree does not depend on them.
+The same builds then took 14, 13 and 11 s, against 16 (the first build), 5 and 5 s with the default.
 
 **Cost.** A larger hint is followed only in part.
 

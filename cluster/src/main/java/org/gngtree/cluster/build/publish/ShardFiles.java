@@ -45,15 +45,15 @@ public final class ShardFiles implements AutoCloseable {
     /** Writes all files, and commits none. Waits until {@code memory} has room for the writer's buffers, since the rows fill the task's slot. */
     public ShardSummary writeFiles(TemporaryFile indexFile, MemoryBudget memory) {
         try (var _ = memory.reserveBytes(MemoryPool.SORTS, IndexWriter.estimateBufferBytes(subtrees))) {
-        return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
-            ShardSummary summary = IndexWriter.write(output, indexName, subtrees, rows -> {
-                rowFile.addRows(rows);
-                cellFile.addRows(rows);
+            return indexFile.writeContents(Scheduler.WorkClass.BACKGROUND, output -> {
+                ShardSummary summary = IndexWriter.write(output, indexName, subtrees, rows -> {
+                    rowFile.addRows(rows);
+                    cellFile.addRows(rows);
+                });
+                rowFile.finishOutput();
+                cellFile.finishOutput();
+                return summary;
             });
-            rowFile.finishOutput();
-            cellFile.finishOutput();
-            return summary;
-        });
         }
     }
 

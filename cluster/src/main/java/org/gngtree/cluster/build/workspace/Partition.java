@@ -19,7 +19,10 @@ public record Partition(Chunk chunk, int firstRow, int rowCount, int replicaOffs
         List<Partition> partitions = new ArrayList<>();
         for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
             Chunk chunk = chunks.get(chunkIndex);
-            int sliceCount = Math.clamp(Math.ceilDiv(partitionCount - chunkIndex, chunks.size()), 1, Math.min(chunk.rowCount(), MAX_SLICES_PER_CHUNK));
+            int sliceCount = Math.clamp(
+                    Math.ceilDiv(partitionCount - chunkIndex, chunks.size()),
+                    1,
+                    Math.min(chunk.rowCount(), MAX_SLICES_PER_CHUNK));
             for (int slice = 0; slice < sliceCount; slice++) {
                 int start = (int) ((long) chunk.rowCount() * slice / sliceCount);
                 int end = (int) ((long) chunk.rowCount() * (slice + 1) / sliceCount);
