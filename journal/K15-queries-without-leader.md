@@ -32,3 +32,4 @@ reporting node has applied cannot be seen.
 **Cost.** One directory fsync per node in each activation. Queries resume some seconds later than with a leader. No format changes.
 
 **Tests.** `QuorumReadTest` and `RatisLogTest.storedLogHasAllCommandsWhileTheMemberWaitsForTheOthers`. The simulation's log model now tracks which entries each member has stored.
+The undecided version has a test that is expected to fail. A quorum read was not shown to succeed with a large catalog.

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.QueryRequest;
+import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.Client;
@@ -19,6 +20,7 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes lose power, and one of the three coordinators does not return, so that no leader can be elected. */
 class QuorumReadTest {
@@ -61,11 +63,25 @@ class QuorumReadTest {
     void commandThatChangesNoVersionDoesNotBlockQueries() {
         scripted.runUnchecked(() -> {
             buildFirstVersion();
-            cutPowerAtCommit();
+            cutPowerAtCommit(Command.class);
 
             startNodesExcept(List.of(coordinators.getFirst()));
 
             assertThat(queryVersion(workers.getFirst())).isEqualTo(1);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K15: queries wait for a leader if the power fails before any node has recorded a committed version")
+    void versionThatOnlyTheLogsHaveDoesNotBlockQueries() {
+        scripted.runUnchecked(() -> {
+            buildFirstVersion();
+            cutPowerAtCommit(BuildCommands.PublishVersion.class);
+
+            startNodesExcept(List.of(coordinators.getFirst()));
+
+            assertThat(queryVersion(workers.getFirst())).isBetween(1L, 2L);
         });
     }
 
@@ -139,13 +155,13 @@ class QuorumReadTest {
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     }
 
-    /** Submits a build, and cuts the power when that is committed. */
-    private void cutPowerAtCommit() {
+    /** Submits a build, and cuts the power at the first commit of a command of {@code type}. */
+    private void cutPowerAtCommit(Class<? extends Command> type) {
         CompletableFuture<Boolean> outage = new CompletableFuture<>();
         cluster.addListener(new ClusterListener() {
             @Override
             public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
-                if (committed && !outage.isDone()) {
+                if (committed && type.isInstance(command) && !outage.isDone()) {
                     cutPower();
                     outage.complete(true);
                 }
