@@ -11,6 +11,8 @@ position, so axes were swapped in imports and in query files, with exit status 0
 the dataset's axes; not units below another candidate; not a comment; not a sentence such as `Spectra, raw`. If two delimited lines remain, the file is refused
 until `--vector-column` names the columns. Comments, space-separated lines and those of a single column are usually titles, so the last of those wins.
 
+[K117](K117-title-replaces-header.md) and [K119](K119-distant-titles.md) revised these preferences.
+
 **Same kind.** A row of a headerless file is refused if it has a value in a leading column that was empty in the sample; that axis used to be lost.
 
 **Cost.** Files with two lines of names are refused. A dataset that has recorded units as its column names keeps them, and reads later files by position.

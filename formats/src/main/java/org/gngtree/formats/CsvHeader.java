@@ -8,11 +8,17 @@ import java.util.stream.IntStream;
 
 /** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
 final class CsvHeader {
-    /** Text in brackets or with the sign of a unit, a metric or other common unit, or the name of a type. */
+    /** A metric or other common unit with an optional exponent. */
+    private static final String UNIT_SYMBOL = "([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
+            + "|h|\u00b0 ?[CF]?|((wt|at|vol|mol)\\.? ?)?%"
+            + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?))(\\^-?\\d|[\u00b2\u00b3])?";
+
+    /** Text in brackets, a quotient of units or the name of a type. {@code Ca/Fe} and {@code Fe%} are names. */
     private static final Pattern UNIT = Pattern.compile(
-            "[(\\[].*[)\\]]|.*[/%^\u00b0\u00b2\u00b3\u00b5\u03bc].*"
-                    + "|[GMkhdcmunp]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
-                    + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?|(float|double|int|string|real)\\d*)");
+            "[(\\[].*[)\\]]|(1/)?" + UNIT_SYMBOL + "(/" + UNIT_SYMBOL + "\\d?)*|(?i:float|double|int|string|real)\\d*");
+
+    /** Words that are frequent in comments and name no column. */
+    private static final Set<String> STOP_WORDS = Set.of("and", "for", "of", "the", "with");
 
     private CsvHeader() {}
 
@@ -38,11 +44,23 @@ final class CsvHeader {
         List<Integer> candidates = IntStream.range(0, valuesIndex)
                 .filter(index -> index == valuesIndex - 1
                         ? isHeader(csvSample, index, values.size(), options)
-                        : isDistantHeader(csvSample, index, values.size(), options))
+                        : isDistantHeader(csvSample, index, valuesIndex, options))
                 .boxed()
                 .toList();
         if (!candidates.isEmpty()) {
-            return selectHeader(location, csvSample, candidates, values.size(), options);
+            int index = selectHeader(location, csvSample, candidates, values.size(), options);
+            if (index < valuesIndex - 1
+                    && options.hasHeader() == null
+                    && !options.columnOrder().isEmpty()
+                    && options.listNamedColumns().isEmpty()
+                    && csvSample.isComment(index)
+                    && csvSample.separator() != ' '
+                    && csvSample.spacedRecords().get(index)) {
+                List<String> names = csvSample.getNames(index);
+                checkCommentKeepsAxes(location, names, options);
+                return ColumnOrder.compareNames(names, options.columnOrder()) == ColumnOrder.OVERLAPPING ? -1 : index;
+            }
+            return index;
         }
         boolean hasNames = textNames.stream().anyMatch(name -> ColumnSelection.indexOfName(values, name) >= 0);
         boolean isNumbered = isColumnNumbering(values);
@@ -64,34 +82,63 @@ final class CsvHeader {
     private static int selectHeader(
             String location, CsvSample sample, List<Integer> candidates, int columnCount, ReadOptions options)
             throws InvalidVectorFileException {
-        List<Integer> complete =
+        List<Integer> remaining =
                 preferMatches(candidates, index -> sample.getNames(index).size() == columnCount);
-        List<Integer> remaining = preferMatches(complete, index -> hasDistinctNames(sample.getNames(index)));
+        remaining = preferMatches(remaining, index -> hasDistinctNames(sample.getNames(index)));
         remaining = preferMatches(
                 remaining,
                 index -> sample.getNames(index).stream()
                         .anyMatch(name ->
                                 !name.isEmpty() && ColumnSelection.indexOfName(options.columnOrder(), name) >= 0));
-        remaining = preferMatches(
-                remaining, index -> index == complete.getFirst() || !resemblesUnits(sample.getNames(index)));
-        remaining = preferMatches(remaining, index -> !sample.isComment(index));
         remaining = preferMatches(remaining, index -> !sample.resemblesSentence(index));
+        int firstIndex = remaining.getFirst();
+        List<Integer> withoutUnits =
+                preferMatches(remaining, index -> index == firstIndex || !resemblesUnits(sample.getNames(index)));
+        List<Integer> uncommented = preferMatches(remaining, index -> !sample.isComment(index));
+        remaining = withoutUnits.stream().filter(uncommented::contains).toList();
+        if (remaining.isEmpty()) {
+            // A commented header above units has the form of a title above names such as L, A and B.
+            if (columnCount > 1) {
+                throw createAmbiguityError(location, sample, withoutUnits.getLast(), uncommented.getLast());
+            }
+            return uncommented.getLast();
+        }
         // Spaces, comments and single columns hold free text, which usually precedes the header.
         if (remaining.size() > 1
                 && columnCount > 1
                 && sample.separator() != ' '
                 && !sample.isComment(remaining.getFirst())) {
-            throw new InvalidVectorFileException(
-                    location,
-                    "has two lines that can be its header, which start with "
-                            + DecimalNumbers.quoteText(
-                                    ColumnSelection.formatNames(sample.getNames(remaining.getFirst())))
-                            + " and "
-                            + DecimalNumbers.quoteText(
-                                    ColumnSelection.formatNames(sample.getNames(remaining.getLast())))
-                            + "; list the coordinates with --vector-column, or remove one line");
+            throw createAmbiguityError(location, sample, remaining.getFirst(), remaining.getLast());
         }
         return remaining.getLast();
+    }
+
+    private static InvalidVectorFileException createAmbiguityError(
+            String location, CsvSample sample, int firstIndex, int secondIndex) {
+        return new InvalidVectorFileException(
+                location,
+                "has two lines that can be its header, which start with "
+                        + DecimalNumbers.quoteText(ColumnSelection.formatNames(sample.getNames(firstIndex)))
+                        + " and "
+                        + DecimalNumbers.quoteText(ColumnSelection.formatNames(sample.getNames(secondIndex)))
+                        + "; list the coordinates with --vector-column, or remove one line");
+    }
+
+    /** A comment such as {@code # Smith, Jones} can be a sentence or a header, which matters only if it moves an axis. */
+    private static void checkCommentKeepsAxes(String location, List<String> names, ReadOptions options)
+            throws InvalidVectorFileException {
+        boolean movesAxis = IntStream.range(0, names.size()).anyMatch(index -> {
+            int axis = ColumnSelection.indexOfName(options.columnOrder(), names.get(index));
+            return axis >= 0 && axis != index;
+        });
+        if (movesAxis) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "has the comment " + DecimalNumbers.quoteText(ColumnSelection.formatNames(names))
+                            + ", which can be a title or a header that reorders the dataset's columns "
+                            + ColumnSelection.formatNames(options.columnOrder())
+                            + "; pass --header=true or --header=false");
+        }
     }
 
     /** Returns the {@code indexes} that satisfy {@code condition} or, if there is none, all of them. */
@@ -112,13 +159,25 @@ final class CsvHeader {
     }
 
     /** A line that others separate from the rows must name exactly their columns. */
-    private static boolean isDistantHeader(CsvSample sample, int index, int columnCount, ReadOptions options) {
+    private static boolean isDistantHeader(CsvSample sample, int index, int valuesIndex, ReadOptions options) {
         List<String> names = sample.getNames(index);
+        int columnCount = sample.records().get(valuesIndex).size();
         return names.size() == columnCount
+                && names.stream().noneMatch(STOP_WORDS::contains)
+                && !omitsCoordinate(sample, names, valuesIndex)
                 && isHeader(sample, index, columnCount, options)
                 && (Boolean.TRUE.equals(options.hasHeader())
                         || options.listNamedColumns().stream()
                                 .allMatch(name -> ColumnSelection.indexOfName(names, name) >= 0));
+    }
+
+    /** A column without a name is not read. The line above the rows must confirm that, if the column holds numbers. */
+    private static boolean omitsCoordinate(CsvSample sample, List<String> names, int valuesIndex) {
+        List<String> values = sample.records().get(valuesIndex);
+        List<String> previous = sample.records().get(valuesIndex - 1);
+        long unnamedCount = names.stream().takeWhile(String::isEmpty).count();
+        return unnamedCount > previous.stream().takeWhile(String::isEmpty).count()
+                && values.stream().limit(unnamedCount).anyMatch(DecimalNumbers::isValue);
     }
 
     /** A comment is free text unless it has one name per column and no number. */

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 /**
  * How a delimited text file is written, as derived from its first records.
  *
+ * @param hasDoubledLineEnds see {@link CsvSample}
  * @param preambleRecordCount the number of title and header records
  * @param headerIndex the index of the header among them, or -1
  * @param columnNames from the header, or the column numbers from 1; empty for a column that holds no data
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 record CsvLayout(
         char separator,
         char decimalMark,
+        boolean hasDoubledLineEnds,
         int preambleRecordCount,
         int headerIndex,
         List<String> columnNames,
@@ -100,7 +102,8 @@ record CsvLayout(
                 && headerIndex >= 0
                 && headerIndex < valuesIndex
                 && options.vectorColumns().isEmpty()
-                && csvSample.resemblesSentence(headerIndex)) {
+                && (csvSample.resemblesSentence(headerIndex)
+ || (headerIndex < valuesIndex - 1 && csvSample.records().get(valuesIndex - 1).size() < firstRow.size()))) {
             NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
         }
         List<String> numbers = sample.stream()
@@ -111,7 +114,7 @@ record CsvLayout(
                 .filter(DecimalNumbers::isNumber)
                 .toList();
         return Optional.of(new CsvLayout(
-                separator, detectDecimalMark(location, numbers, options), firstRowIndex, headerIndex, names, columns));
+                separator, detectDecimalMark(location, numbers, options), csvSample.hasDoubledLineEnds(), firstRowIndex, headerIndex, names, columns));
     }
 
     boolean hasHeader() {

@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -17,6 +18,8 @@ import org.gngtree.formats.storage.InputFile;
 /**
  * The first records of delimited text, with stripped fields.
  *
+ * @param hasDoubledLineEnds whether the first line ends with CR CR LF, as Python's {@code csv} writes it in text mode on
+ *     Windows, so that an empty line follows each record
  * @param spacedRecords the indexes of the records in which a space follows a separator
  * @param quotedRecords the indexes of the records with a field in quotes
  * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
@@ -24,6 +27,7 @@ import org.gngtree.formats.storage.InputFile;
  */
 record CsvSample(
         char separator,
+        boolean hasDoubledLineEnds,
         List<List<String>> records,
         BitSet spacedRecords,
         BitSet quotedRecords,
@@ -31,6 +35,7 @@ record CsvSample(
         boolean isWholeFile) {
     private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[\t;,|\"]");
+    private static final Pattern DOUBLED_LINE_END = Pattern.compile("[^\r\n]*+\r\r\n");
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final int SAMPLE_RECORD_COUNT = 100;
     private static final int GROWTH_FACTOR = 8;
@@ -164,14 +169,14 @@ record CsvSample(
 
     private static CsvSample parseSample(byte[] prefix, int scale, char separator, ReadOptions options)
             throws IOException {
+        boolean hasDoubledLineEnds = DOUBLED_LINE_END.matcher(new String(prefix, StandardCharsets.ISO_8859_1)).lookingAt();
         List<List<String>> sample = new ArrayList<>();
         BitSet spacedRecords = new BitSet();
         BitSet quotedRecords = new BitSet();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
             for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
                 if (sample.size() == scale * SAMPLE_RECORD_COUNT) {
-                    return new CsvSample(
-                            separator,
+                    return new CsvSample(separator, hasDoubledLineEnds,
                             sample,
                             spacedRecords,
                             quotedRecords,
@@ -184,8 +189,7 @@ record CsvSample(
             }
         } catch (CsvParseException exception) {
             // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
-            return new CsvSample(
-                    separator,
+            return new CsvSample(separator, hasDoubledLineEnds,
                     sample,
                     spacedRecords,
                     quotedRecords,
@@ -197,7 +201,6 @@ record CsvSample(
             // The prefix may end within this record.
             sample.removeLast();
         }
-        return new CsvSample(
-                separator, sample, spacedRecords, quotedRecords, /* hasInvalidQuotes= */ false, isWholeFile);
+        return new CsvSample(separator, hasDoubledLineEnds, sample, spacedRecords, quotedRecords, /* hasInvalidQuotes= */ false, isWholeFile);
     }
 }

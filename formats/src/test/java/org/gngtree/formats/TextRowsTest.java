@@ -72,6 +72,9 @@ class TextRowsTest {
                 Arguments.of("a b|-1855,436\n", "1", "two separators"),
                 // Two lines that can be the header
                 Arguments.of("width,height\nBreite,Hoehe\n1.5,2\n", null, "--vector-column"),
+                Arguments.of("# Glass,Oslo\nA,B\n1.5,2\n", null, "--vector-column"),
+                Arguments.of("# x,y\nmm,kg\n1.5,2\n", null, "--vector-column"),
+                Arguments.of("v\r\r\n\"\"\r\r\n1.5\r\r\n", null, "has only empty fields"),
                 Arguments.of("Weekly export\n0 1\n1.5 2.5\n3.5 4.5\n", null, "remove the title"),
                 // Truncation
                 Arguments.of(FIXED_ROWS + "0.125,0.3", null, "row 30 appears to be truncated"),
@@ -113,6 +116,12 @@ class TextRowsTest {
                 Arguments.of("Export\nx\n\n1.5\n2\n3\n4\n", null),
                 Arguments.of("x y note\n1.5 2 a\n3 4\n", "note"),
                 Arguments.of("  x  y key\n1.5  2   7\n  3  4   8\n", "key"),
+                Arguments.of(",Draft\nFe%,Ni%\n1.5,2\n3,4\n", null),
+                Arguments.of(",Draft\nwidth,width\n1.5,2\n3,4\n", null),
+                Arguments.of(",Draft\n# checked\n1.5,2\n3,4\n", null),
+                Arguments.of(",x,y\n,mm,mm\n0,1.5,2\n1,3,4\n", null),
+                Arguments.of("# Name of the dataset\n# created 2026\n1.5 2 3 4\n", null),
+                Arguments.of("v\r\r\n\"[1.5, 2]\"\r\r\n\"[3, 4]\"\r\r\n", null),
                 Arguments.of("# note\n".repeat(150) + "x,y\n1.5,2\n3,4\n", null));
     }
 
@@ -155,9 +164,49 @@ class TextRowsTest {
                 .containsExactly(1.5f, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "# Glass, Oslo\nCa/Fe,Sr/Zr\n1.5,2\n",
+                "# Glass,Oslo\nCa/Fe,Sr/Zr\n1.5,2\n",
+                "Steel, Oslo\nFe%,Ni%\n1.5,2\n",
+                "Steel Oslo\nFe% Ni%\n1.5 2\n",
+                "# Paint, Oslo\nA,B\n1.5,2\n",
+                "# Cars,Oslo\nspeed (m/s),slope (%)\n1.5,2\n"
+            })
+    void titleDoesNotReplaceNamesThatResembleUnits(String text) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), text);
+
+        assertThat(SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames())
+                .hasSize(2)
+                .allMatch(text.lines().toList().get(1)::contains);
+    }
+
     @Test
-    void refusesTitleThatCanBeTheHeaderInsteadOfNumbers() throws IOException {
-        Path file = Files.writeString(directory.resolve("a.csv"), "Spectra, raw\n400,500\n1.5,2.5\n3.5,4.5\n");
+    void commentThatChangesBetweenFilesIsNoHeader() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "# Oslo, Tuesday\n# 1 row\n1.5,2\n");
+
+        assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT.withColumnOrder(List.of("Oslo", "Monday"))))
+                .containsExactly(1.5f, 2);
+    }
+
+    @Test
+    void commentThatCanBeASentenceReordersAxesOnlyOnRequest() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "# Jones, Smith\n# 1 row\n1.5,2\n");
+        List<String> axisNames = List.of("Smith", "Jones");
+
+        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT.withColumnOrder(axisNames)))
+                .hasMessageContaining("--header=true or --header=false");
+        assertThat(SampleRows.readValues(file, selectHeader(true).withColumnOrder(axisNames)))
+                .containsExactly(2, 1.5f);
+        assertThat(SampleRows.readValues(file, selectHeader(false).withColumnOrder(axisNames)))
+                .containsExactly(1.5f, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Spectra, raw\n", "Smith,Oslo\nSpectra\n"})
+    void refusesTitleThatCanBeTheHeaderInsteadOfNumbers(String title) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), title + "400,500\n1.5,2.5\n3.5,4.5\n");
 
         assertThatThrownBy(() -> SampleRows.readValues(file, selectHeader(true)))
                 .hasMessageContaining("remove the title");
