@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
@@ -101,6 +102,34 @@ class RepeatedImportIT {
         setLink("data", "mount-b");
 
         assertRowCount(runImport(file), 1);
+        assertRowCount(runImport(file), 2);
+    }
+
+    @Test
+    void repetitionIsRecognizedAlthoughALinkSelectsTheFormat() throws IOException {
+        writeFile("export.txt", "[1.5, 2.5]\n");
+        Path link = setLink("1.jsonl", "export.txt");
+        importWithoutAcknowledgement(link);
+
+        assertRowCount(runImport(link), 1);
+    }
+
+    /** Release 0.3.0 found no header above a comment, so its key covers no column names. */
+    @Test
+    @ExpectedToFail("K118: an import of an earlier release that read other column names or files is not recognized")
+    void repetitionIsRecognizedAlthoughAnEarlierReleaseReadNoHeader() throws IOException {
+        Path file = writeFile("1.csv", "x,y\n# calibrated\n0.0,0.0\n");
+        assertRowCount(runImport(file), 1);
+        try (GngTreeClient client = createClient()) {
+            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
+            ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true)
+                    .withSchema(List.of(), false);
+            String key = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request)) + "-0";
+            long importId = client.beginImport(dataset, request, key).id();
+            client.uploadChunk(importId, 0, file.toString(), new byte[2 * Float.BYTES]);
+            client.commitImport(importId, 1);
+        }
+
         assertRowCount(runImport(file), 2);
     }
 
@@ -192,6 +221,18 @@ class RepeatedImportIT {
     }
 
     @Test
+    @ExpectedToFail("K120: a new file is refused at the path of a held file that was renamed")
+    void newFileAtThePathOfARenamedOneIsAppended() throws IOException {
+        Path current = writeFile("current.csv", formatRows(0, 10));
+        assertRowCount(importNewFiles(), 10);
+        Files.move(current, directory.resolve("1.csv"));
+
+        writeFile("current.csv", formatRows(10, 20));
+
+        assertRowCount(importNewFiles(), 20);
+    }
+
+    @Test
     void labelsThatTheDatasetLacksAreRefused() throws IOException {
         writeFile("1.csv", "a,b,note\n1.5,2.5,x\n");
         assertRowCount(importNewFiles("--ignore-column=note"), 1);
@@ -247,6 +288,30 @@ class RepeatedImportIT {
         writeFile("2.csv", formatRows(0, 20) + formatRows(200, 280));
 
         assertRowCount(importNewFiles(), 200);
+    }
+
+    @Test
+    void fileThatSharesReferenceRowsWithAShortFileIsAppended() throws IOException {
+        writeFile("1.csv", formatRows(0, 15));
+        assertRowCount(importNewFiles(), 15);
+        writeFile("2.csv", formatRows(0, 8) + formatRows(200, 280));
+
+        assertRowCount(importNewFiles(), 103);
+    }
+
+    /** Earlier releases stored such a file by position if units or a comment followed its header. */
+    @Test
+    void renamedFileThatIsHeldInAnotherColumnOrderIsRefused() throws IOException {
+        writeFile("1.csv", "a,b\n1.5,2.5\n");
+        Path held = writeFile("2.csv", "a,b\n3.5,4.5\n");
+        assertRowCount(importNewFiles(), 2);
+        Files.delete(held);
+
+        writeFile("3.csv", "b,a\n3.5,4.5\n");
+
+        importNewFiles().assertFailure("3.csv", "another column order", "--id 2");
+        runCommand("remove-file", "--id", 2).assertSuccess();
+        assertRowCount(importNewFiles(), 2);
     }
 
     @Test

@@ -9,9 +9,10 @@ import java.util.stream.IntStream;
 /** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
 final class CsvHeader {
     /** A metric or other common unit with an optional exponent. */
-    private static final String UNIT_SYMBOL = "([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
-            + "|h|\u00b0 ?[CF]?|((wt|at|vol|mol)\\.? ?)?%"
-            + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?))(\\^-?\\d|[\u00b2\u00b3])?";
+    private static final String UNIT_SYMBOL =
+            "([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
+                    + "|h|\u00b0 ?[CF]?|((wt|at|vol|mol)\\.? ?)?%"
+                    + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?))(\\^-?\\d|[\u00b2\u00b3])?";
 
     /** Text in brackets, a quotient of units or the name of a type. {@code Ca/Fe} and {@code Fe%} are names. */
     private static final Pattern UNIT = Pattern.compile(

@@ -103,7 +103,8 @@ record CsvLayout(
                 && headerIndex < valuesIndex
                 && options.vectorColumns().isEmpty()
                 && (csvSample.resemblesSentence(headerIndex)
- || (headerIndex < valuesIndex - 1 && csvSample.records().get(valuesIndex - 1).size() < firstRow.size()))) {
+                        || (headerIndex < valuesIndex - 1
+                                && csvSample.records().get(valuesIndex - 1).size() < firstRow.size()))) {
             NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
         }
         List<String> numbers = sample.stream()
@@ -114,7 +115,13 @@ record CsvLayout(
                 .filter(DecimalNumbers::isNumber)
                 .toList();
         return Optional.of(new CsvLayout(
-                separator, detectDecimalMark(location, numbers, options), csvSample.hasDoubledLineEnds(), firstRowIndex, headerIndex, names, columns));
+                separator,
+                detectDecimalMark(location, numbers, options),
+                csvSample.hasDoubledLineEnds(),
+                firstRowIndex,
+                headerIndex,
+                names,
+                columns));
     }
 
     boolean hasHeader() {

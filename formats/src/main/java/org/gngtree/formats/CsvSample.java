@@ -169,14 +169,18 @@ record CsvSample(
 
     private static CsvSample parseSample(byte[] prefix, int scale, char separator, ReadOptions options)
             throws IOException {
-        boolean hasDoubledLineEnds = DOUBLED_LINE_END.matcher(new String(prefix, StandardCharsets.ISO_8859_1)).lookingAt();
+        boolean hasDoubledLineEnds = DOUBLED_LINE_END
+                .matcher(new String(prefix, StandardCharsets.ISO_8859_1))
+                .lookingAt();
         List<List<String>> sample = new ArrayList<>();
         BitSet spacedRecords = new BitSet();
         BitSet quotedRecords = new BitSet();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
             for (List<String> fields = records.readRecord(); !fields.isEmpty(); fields = records.readRecord()) {
                 if (sample.size() == scale * SAMPLE_RECORD_COUNT) {
-                    return new CsvSample(separator, hasDoubledLineEnds,
+                    return new CsvSample(
+                            separator,
+                            hasDoubledLineEnds,
                             sample,
                             spacedRecords,
                             quotedRecords,
@@ -189,7 +193,9 @@ record CsvSample(
             }
         } catch (CsvParseException exception) {
             // The separator is wrong, the prefix ends within quotes, or the reader will report the error with its row.
-            return new CsvSample(separator, hasDoubledLineEnds,
+            return new CsvSample(
+                    separator,
+                    hasDoubledLineEnds,
                     sample,
                     spacedRecords,
                     quotedRecords,
@@ -201,6 +207,13 @@ record CsvSample(
             // The prefix may end within this record.
             sample.removeLast();
         }
-        return new CsvSample(separator, hasDoubledLineEnds, sample, spacedRecords, quotedRecords, /* hasInvalidQuotes= */ false, isWholeFile);
+        return new CsvSample(
+                separator,
+                hasDoubledLineEnds,
+                sample,
+                spacedRecords,
+                quotedRecords,
+                /* hasInvalidQuotes= */ false,
+                isWholeFile);
     }
 }

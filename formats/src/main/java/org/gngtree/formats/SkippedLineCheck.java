@@ -53,7 +53,10 @@ final class SkippedLineCheck {
         if (canHaveNullRows && nullRowLine == null && !skippedLines.isEmpty()) {
             // For a null in the only column, pandas writes "", and Polars and DuckDB write an empty line.
             nullRowLine = skippedLines.getOrDefault(
-                    columnCount, columnCount == 1 && layout.hasHeader() && !layout.hasDoubledLineEnds() ? skippedLines.get(0) : null);
+                    columnCount,
+                    columnCount == 1 && layout.hasHeader() && !layout.hasDoubledLineEnds()
+                            ? skippedLines.get(0)
+                            : null);
         }
         if (isRow && nullRowLine != null) {
             throw createError(

@@ -73,6 +73,14 @@ final class ChangedFileCheck {
         checkNoneIsPresent(file.input(), listVersions(file.input()));
     }
 
+    /** Refuses a file whose header was corrected, or was not recognized by the release that imported it. */
+    void checkColumnOrder(VectorFile file, KnownFiles knownFiles) throws IOException {
+        Optional<FileIdentity> known = knownFiles.findInOwnColumnOrder(file, candidate -> !candidate.removed());
+        if (known.isPresent()) {
+            throw createError(file.input(), known.get(), "has the same rows in another column order");
+        }
+    }
+
     /** Refuses a file that has replaced one of the dataset, even if it is empty or its new contents are held too. */
     void checkPath(InputFile input) throws IOException {
         List<FileIdentity> versions = listVersions(input);

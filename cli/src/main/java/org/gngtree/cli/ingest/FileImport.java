@@ -93,20 +93,23 @@ public final class FileImport {
             result = new Result(existing.get(), null);
         } else {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
-            checkNewFiles(files.getFiles(), changeCheck, existing.isPresent());
+            checkNewFiles(
+                    files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing.isPresent());
             result = appendFiles(files, fingerprints);
         }
         selection.getMessages().forEach(console::printMessage);
         return result;
     }
 
-    private void checkNewFiles(List<VectorFile> files, ChangedFileCheck changeCheck, boolean hasDataset)
+    private void checkNewFiles(
+            List<VectorFile> files, ChangedFileCheck changeCheck, KnownFiles knownFiles, boolean hasDataset)
             throws IOException {
         StoredRowCheck storedRowCheck = new StoredRowCheck(
                 client, settings.dataset(), hasDataset ? client.listFiles(settings.dataset()) : List.of());
         PartialCopyCheck copyCheck = new PartialCopyCheck();
         for (VectorFile file : files) {
             changeCheck.checkIdentity(file);
+            changeCheck.checkColumnOrder(file, knownFiles);
             RowRange firstRows;
             try (VectorFile.RowCursor cursor = file.openCursor()) {
                 firstRows = RowRange.readRows(cursor, 0, changeCheck.countComparedRows(file), file.dimension());
@@ -209,7 +212,7 @@ public final class FileImport {
                 Optional<DatasetStatus> existing = findDataset();
                 KnownFiles knownFiles = new KnownFiles(listIdentities(existing), fileFingerprints);
                 List<FileIdentity> identities = files.getFiles().stream()
-                        .flatMap(file -> knownFiles.findByFingerprint(file.input()).stream())
+                        .flatMap(file -> knownFiles.findInAnyFormat(file.input()).stream())
                         .toList();
                 long removedCount =
                         identities.stream().filter(FileIdentity::removed).count();

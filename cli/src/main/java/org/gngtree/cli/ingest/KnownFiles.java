@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.core.data.RowBlock;
@@ -45,26 +46,42 @@ final class KnownFiles {
 
     /** Returns a present file with the same bytes, format and read options, or else a removed one with the same bytes. */
     Optional<FileIdentity> findByFingerprint(InputFile input) {
+        // The same bytes are other rows in .u8bin and .i8bin. The target of a link may have no extension.
+        return findByFingerprint(
+                input,
+                file -> VectorFormat.findFormat(file.name()).isEmpty()
+                        || VectorFormat.findFormat(file.name()).equals(VectorFormat.findFormat(input.getLocation())));
+    }
+
+    /** Accepts any format, because a link, whose name is not recorded, can select another one than its target. */
+    Optional<FileIdentity> findInAnyFormat(InputFile input) {
+        return findByFingerprint(input, _ -> true);
+    }
+
+    private Optional<FileIdentity> findByFingerprint(InputFile input, Predicate<FileIdentity> hasFormat) {
         return presentByFingerprint.getOrDefault(fingerprints.getFingerprint(input), List.of()).stream()
-                // The same bytes are other rows in .u8bin and .i8bin. The target of a link may have no extension.
-                .filter(file -> VectorFormat.findFormat(file.name()).isEmpty()
-                        || VectorFormat.findFormat(file.name()).equals(VectorFormat.findFormat(input.getLocation())))
+                .filter(hasFormat)
                 .findFirst()
                 .or(() -> Optional.ofNullable(removedByContent.get(fingerprints.getContentPrefix(input))));
     }
 
     /** Returns a file with the same rows, whatever its bytes. A present one must also have the labels of {@code file}, if any. */
     Optional<FileIdentity> findByRows(VectorFile file) throws IOException {
-        List<FileIdentity> candidates = filesByRowCount.getOrDefault(file.rowCount(), List.of()).stream()
-                .filter(known -> known.removed()
-                        || file.options().labelColumn() == null
-                        || known.chunks().getFirst().labelChecksum() != null)
-                .toList();
-        Optional<FileIdentity> match = compareRows(file, candidates);
-        if (match.isPresent() || file.options().columnOrder().isEmpty()) {
-            return match;
-        }
+        Optional<FileIdentity> match = compareRows(file, listCandidates(file));
         // Release 0.1.0 and the clients store a file in its own column order, and give it no content fingerprint.
+        return match.isPresent()
+                ? match
+                : findInOwnColumnOrder(
+                        file,
+                        known -> !String.valueOf(known.fingerprint())
+                                .startsWith(FileIdentity.CONTENT_FINGERPRINT_PREFIX));
+    }
+
+    /** Returns a file that satisfies {@code condition} and has the rows of {@code file} as its columns are written. */
+    Optional<FileIdentity> findInOwnColumnOrder(VectorFile file, Predicate<FileIdentity> condition) throws IOException {
+        if (file.options().columnOrder().isEmpty()) {
+            return Optional.empty();
+        }
         return compareRows(
                 new VectorFile(
                         file.input(),
@@ -72,10 +89,15 @@ final class KnownFiles {
                         file.dimension(),
                         file.rowCount(),
                         List.of()),
-                candidates.stream()
-                        .filter(known -> !String.valueOf(known.fingerprint())
-                                .startsWith(FileIdentity.CONTENT_FINGERPRINT_PREFIX))
-                        .toList());
+                listCandidates(file).stream().filter(condition).toList());
+    }
+
+    private List<FileIdentity> listCandidates(VectorFile file) {
+        return filesByRowCount.getOrDefault(file.rowCount(), List.of()).stream()
+                .filter(known -> known.removed()
+                        || file.options().labelColumn() == null
+                        || known.chunks().getFirst().labelChecksum() != null)
+                .toList();
     }
 
     /** Reads {@code file} once for each way in which the {@code candidates} are cut into chunks. */

@@ -27,6 +27,9 @@ final class StoredRowCheck {
     /** Fewer distinct rows can be equal by chance, as rows of zeros are. */
     private static final int MIN_MATCH_COUNT = 4;
 
+    /** Unrelated files can start with this many equal rows, such as measurements of reference materials. */
+    private static final int MAX_REFERENCE_ROW_COUNT = 64;
+
     private final ClusterApi client;
     private final String dataset;
     private final Map<Long, Long> storedHashesById = new ConcurrentHashMap<>();
@@ -48,7 +51,8 @@ final class StoredRowCheck {
         Map<Long, List<Long>> samplesByRowCount = new HashMap<>();
         for (ImportedFile known : filesByFirstRow.getOrDefault(hashRow(firstRow), List.of())) {
             // The last row may be cut. A power of two lets files of different lengths share the requests.
-            long rowCount = Long.highestOneBit(Math.min(file.rowCount(), known.rowCount()) - 1);
+            long commonRowCount = Math.min(file.rowCount(), known.rowCount()) - 1;
+            long rowCount = Long.highestOneBit(commonRowCount);
             if (rowCount < MIN_MATCH_COUNT) {
                 continue;
             }
@@ -57,7 +61,8 @@ final class StoredRowCheck {
                 samples = hashSamples(file, rowCount);
                 samplesByRowCount.put(rowCount, samples);
             }
-            if (matchesSamples(known, samples, rowCount / samples.size())) {
+            if (matchesSamples(known, samples, rowCount / samples.size())
+                    && (rowCount > MAX_REFERENCE_ROW_COUNT || matchesLastRows(file, known, commonRowCount))) {
                 throw ChangedFileCheck.createError(
                         file.input(),
                         dataset,
@@ -80,6 +85,19 @@ final class StoredRowCheck {
             }
         }
         return matches.size() >= MIN_MATCH_COUNT;
+    }
+
+    /** Returns whether one of the two rows before {@code endRow} is equal in both files. */
+    private boolean matchesLastRows(VectorFile file, ImportedFile known, long endRow) throws IOException {
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            for (long row = endRow - 2; row < endRow; row++) {
+                if (hashRow(RowRange.readRows(cursor, row, 1, file.dimension()).values())
+                        == hashStoredRow(known.firstId() + row)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static List<Long> hashSamples(VectorFile file, long rowCount) throws IOException {
