@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the operator's procedures: replacing, removing and adding coordinators, and the forced recovery. */
@@ -167,17 +169,21 @@ class MembershipTest {
         }
     }
 
-    @Test
-    void memberThatRunsDuringForcedRecoveryStopsAndRejoins() throws IOException {
+    /** A recovery that finds a leader counts as abandoned, so it starts after the leader has noticed the loss of its majority. */
+    @ParameterizedTest(name = "the running member was the leader: {0}")
+    @ValueSource(booleans = {false, true})
+    void memberThatRunsDuringForcedRecoveryStopsAndRejoins(boolean wasLeader) throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
-            group.startGroup(10);
-            group.stopMembers(0, 1);
-            RatisLog.forceRecovery(group.createOptions(0));
-            group.startMembers(0);
-            LoopbackGroup.waitUntil("the superseded member fails", () -> group.hasFailed(2));
+            int running = (group.startGroup(10) + (wasLeader ? 0 : 1)) % 3;
+            int recovered = group.listOthers(running)[0];
+            group.stopMembers(group.listOthers(running));
+            RatisLog.forceRecovery(group.createOptions(recovered));
+            LoopbackGroup.waitUntil("no leader exists", () -> group.findLeader().isEmpty());
+            group.startMembers(recovered);
+            LoopbackGroup.waitUntil("the superseded member fails", () -> group.hasFailed(running));
 
-            group.stopMembers(2);
-            group.startMembers(2);
+            group.stopMembers(running);
+            group.startMembers(running);
             group.awaitConvergence();
         }
     }
