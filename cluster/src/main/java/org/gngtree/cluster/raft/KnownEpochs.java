@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The epochs that a member has been in or has been told of. The number of an epoch does not show whether its forced
@@ -14,6 +16,18 @@ import java.util.Set;
  */
 record KnownEpochs(Map<Long, Set<Long>> supersededEpochs) {
     static final KnownEpochs NONE = new KnownEpochs(Map.of());
+
+    /**
+     * Returns the epochs of a log in {@code epoch} that was written without them. Up to release 0.3.0, a leader superseded
+     * every lower epoch, so {@code epoch} supersedes all up to {@code lastLeaderEpoch}.
+     */
+    static KnownEpochs inferFromLog(long epoch, long lastLeaderEpoch) {
+        return NONE.withEpoch(
+                epoch,
+                LongStream.rangeClosed(1, Math.min(lastLeaderEpoch, epoch - 1))
+                        .boxed()
+                        .collect(Collectors.toSet()));
+    }
 
     Set<Long> getSupersededEpochs(long epoch) {
         return supersededEpochs.getOrDefault(epoch, Set.of());

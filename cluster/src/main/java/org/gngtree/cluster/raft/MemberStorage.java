@@ -90,6 +90,9 @@ final class MemberStorage {
                         readWitnesses(layout),
                         Set.of(),
                         false));
+        if (!Files.exists(layout.getEpochFile())) {
+            storage.storeEpochs(KnownEpochs.inferFromLog(Epochs.getEpoch(term), scan.findLastLeaderEpoch()));
+        }
         storage.retainFiles(scan);
         return storage;
     }

@@ -3,6 +3,7 @@ package org.gngtree.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,54 @@ class AbandonedRecoveryTest {
             group.awaitConvergence();
             group.startMembers(0, 1);
             group.awaitConvergence();
+        }
+    }
+
+    /** Member 2 misses the second of two recoveries. Release 0.3.0 wrote no epoch file. */
+    @Test
+    void completedRecoveryWithoutEpochFileSupersedesLowerEpochs() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(5);
+            group.stopMembers(0, 1, 2);
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.startGroup(1);
+            group.stopMembers(0, 1, 2);
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.startMembers(0, 1);
+            group.awaitConvergence();
+            group.stopMembers(0, 1);
+            deleteEpochFiles(group);
+
+            group.startMembers(0, 1);
+            group.awaitConvergence();
+            group.startMembers(2);
+
+            LoopbackGroup.waitUntil(
+                    "member 2 votes or a member stops",
+                    () -> group.getLog(2).isVoting() || group.hasFailed(0) || group.hasFailed(1));
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void unusedRecoveryWithoutEpochFileSupersedesNoLaterEpoch() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            abandonRecoveryOfLastMember(group);
+            group.stopMembers(0, 1);
+            deleteEpochFiles(group);
+
+            MemberState abandoned =
+                    MemberStorage.openStorage(group.createOptions(2), false).getState();
+            MemberState completed =
+                    MemberStorage.openStorage(group.createOptions(0), false).getState();
+
+            assertThat(abandoned.yieldsTo(completed)).isTrue();
+        }
+    }
+
+    private static void deleteEpochFiles(LoopbackGroup group) throws IOException {
+        for (int index : group.listIndexes()) {
+            Files.delete(group.getLayout(index).getEpochFile());
         }
     }
 
