@@ -31,6 +31,7 @@ import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.InputFile;
+import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
@@ -243,6 +244,42 @@ class LostHistoryTest {
             scripted.convergence.awaitNodes();
             assertThat(findErrorCode(worker, ClusterApi::listBuilds)).isEmpty();
         });
+    }
+
+    @Test
+    void coordinatorThatFollowedAbandonedRecoveryDoesNotStopTheGroup() {
+        assertThat(findErrorAfterAbandonedRecovery("coordinator-2")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("K115: a worker that has followed an abandoned recovery makes the group require a recovery")
+    void workerThatFollowedAbandonedRecoveryDoesNotStopTheGroup() {
+        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
+        assertThat(findErrorAfterAbandonedRecovery("worker-4")).isEmpty();
+    }
+
+    /** Gives {@code name} the marker of epoch 3, which acknowledged nothing, and returns the error of a later write. */
+    private Optional<ErrorCode> findErrorAfterAbandonedRecovery(String name) {
+        AtomicReference<Optional<ErrorCode>> errorCode = new AtomicReference<>();
+        scripted.runUnchecked(() -> {
+            generateRows(1);
+            SimulatedNode node = scripted.cluster.getNode(name);
+            node.getMachine().cutPower();
+            scripted.client.sleep(Duration.ofSeconds(30));
+            SortedMap<String, SimulatedFile> files = node.getMachine().getDisk().copyFiles();
+            String marker = files.keySet().stream()
+                    .filter(HistoryMarker::isMarkerName)
+                    .findFirst()
+                    .orElseThrow();
+            files.put(marker.replace("applied-0-", "applied-3-"), files.remove(marker));
+            node.getMachine().getDisk().replaceFiles(files);
+
+            scripted.cluster.startNode(node);
+            scripted.client.sleep(Duration.ofMinutes(1));
+            errorCode.set(
+                    findErrorCode(scripted.cluster.getNode("worker-0"), api -> api.setRetention(DATASET, 5, null)));
+        });
+        return errorCode.get();
     }
 
     /** The leader that has detected the loss keeps running, cut off from the coordinators with which the operator recovers. */

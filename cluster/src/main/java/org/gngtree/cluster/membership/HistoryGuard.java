@@ -81,6 +81,7 @@ final class HistoryGuard {
         if (!applied.permitsCatalog(epoch, catalog.get())) {
             readBarrier.run();
             if (!applied.permitsCatalog(epoch, catalog.get())) {
+                checkCoordinatorEpoch(request.sender(), applied);
                 recordLoss(applied);
             }
         }
@@ -146,6 +147,23 @@ final class HistoryGuard {
 
     private Optional<String> findLossMessage() {
         return catalog.get().findRequiredRecovery(epoch).map(RequireRecovery::message);
+    }
+
+    /**
+     * Another coordinator may have followed only itself, in an abandoned recovery. Its epoch has acknowledged commands only
+     * if half of the workers have followed it too, and those report the loss.
+     */
+    private void checkCoordinatorEpoch(String sender, AppliedRevision applied) {
+        Member member = catalog.get().members().get(sender);
+        if (applied.epoch() != epoch
+                && !sender.equals(leaderName)
+                && member != null
+                && member.descriptor().role() == NodeRole.COORDINATOR) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s has followed the forced recovery of epoch %d, which conflicts with the leader's epoch %d"
+                            .formatted(sender, applied.epoch(), epoch));
+        }
     }
 
     /** If the commit fails, the sender retries and thus reports the loss again. */
