@@ -243,6 +243,9 @@ class LostHistoryTest {
             forceRecovery(() -> {}, scripted.cluster.getLogGroup()::forceRecovery);
             scripted.convergence.awaitNodes();
             assertThat(findErrorCode(worker, ClusterApi::listBuilds)).isEmpty();
+            assertThat(scripted.cluster.getLogGroup().getSupersededEpochs())
+                    .as("the epochs whose coordinators must rejoin")
+                    .contains(1L, 2L);
         });
     }
 

@@ -9,6 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -41,16 +43,21 @@ final class HistoryGuard {
     private final Runnable readBarrier;
     private final Consumer<Command> committer;
     private final SharedAction epochStart;
+    private final SharedAction epochExport;
     private final Set<String> uncheckedMembers = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> memberCheck;
     private final AtomicBoolean isLossLogged = new AtomicBoolean();
     private final AtomicBoolean isWaitLogged = new AtomicBoolean();
     private volatile boolean isConfirmed;
 
+    /** The superseded epochs that the consensus group is known to have stored. */
+    private volatile Set<Long> exportedEpochs;
+
     HistoryGuard(
             NodeContext node,
             long epoch,
             Set<Long> supersededEpochs,
+            Consumer<Set<Long>> supersededEpochWriter,
             Supplier<Catalog> catalog,
             Runnable readBarrier,
             Consumer<Command> committer) {
@@ -61,6 +68,12 @@ final class HistoryGuard {
         this.committer = committer;
         epochStart = new SharedAction(() -> committer.accept(
                 new BeginEpoch(epoch, supersededEpochs.stream().sorted().toList())));
+        exportedEpochs = supersededEpochs;
+        epochExport = new SharedAction(() -> {
+            Set<Long> epochs = listSupersededEpochs();
+            supersededEpochWriter.accept(epochs);
+            exportedEpochs = epochs;
+        });
         logLoss();
         isConfirmed = node.catalogClient().hasFollowedConfirmedLeader();
         if (!isConfirmed) {
@@ -143,6 +156,15 @@ final class HistoryGuard {
     private void beginEpoch() {
         checkHistoryIntact();
         epochStart.runUntil(() -> BeginEpoch.hasBegun(catalog.get(), epoch));
+        // The catalog also supersedes an epoch that only a node has reported. The coordinators of that epoch must rejoin too.
+        epochExport.runUntil(() -> exportedEpochs.containsAll(listSupersededEpochs()));
+    }
+
+    private Set<Long> listSupersededEpochs() {
+        return Stream.ofNullable(catalog.get().epochStart())
+                .flatMap(start -> start.supersededEpochs().stream())
+                .filter(superseded -> superseded > 0)
+                .collect(Collectors.toSet());
     }
 
     private Optional<String> findLossMessage() {

@@ -63,6 +63,7 @@ public final class Leadership {
                 node,
                 epoch,
                 log.getSupersededEpochs(),
+                epochs -> awaitLog(log.addSupersededEpochs(epochs)),
                 stateMachine::getCatalog,
                 () -> awaitLog(log.awaitReadBarrier()),
                 command -> appendEntry(command).requireValue());

@@ -146,12 +146,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     @Override
     public void observePeer(PeerMessage message, boolean reconnected) {
-        try {
-            storage.recordEpoch(message.state());
-        } catch (IOException exception) {
-            reportFailure(exception);
-            throw new UncheckedIOException(exception);
-        }
+        recordEpoch(message.state());
         RatisMember started = member;
         if (findContradiction(message).isPresent()) {
             recordWitness(message);
@@ -167,6 +162,19 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     Set<Long> getSupersededEpochs() {
         return getState().supersededEpochs();
+    }
+
+    void addSupersededEpochs(Set<Long> epochs) {
+        recordEpoch(getState().withSupersededEpochs(epochs));
+    }
+
+    private void recordEpoch(MemberState state) {
+        try {
+            storage.recordEpoch(state);
+        } catch (IOException exception) {
+            reportFailure(exception);
+            throw new UncheckedIOException(exception);
+        }
     }
 
     /** Stores the sender's name, and then stops a started member. */

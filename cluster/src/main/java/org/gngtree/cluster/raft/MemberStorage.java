@@ -105,9 +105,9 @@ final class MemberStorage {
         return localState.withSupersededEpochs(knownEpochs.getSupersededEpochs(Epochs.getEpoch(localState.term())));
     }
 
-    /** Durably adds the epoch of {@code peerState} to the known ones. It may be called while Ratis is running. */
-    synchronized void recordEpoch(MemberState peerState) throws IOException {
-        storeEpochs(knownEpochs.withEpoch(Epochs.getEpoch(peerState.term()), peerState.supersededEpochs()));
+    /** Durably adds the epoch of {@code memberState} to the known ones. It may be called while Ratis is running. */
+    synchronized void recordEpoch(MemberState memberState) throws IOException {
+        storeEpochs(knownEpochs.withEpoch(Epochs.getEpoch(memberState.term()), memberState.supersededEpochs()));
     }
 
     /** Returns the shortest of a few durable writes of the term, which each vote requires. */

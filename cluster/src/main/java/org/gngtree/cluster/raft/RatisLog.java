@@ -80,6 +80,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs) {
+        MemberStarter current = memberStarter;
+        return current == null
+                ? createNotRunningFailure()
+                : callMember(_ ->
+                        CompletableFuture.runAsync(() -> current.addSupersededEpochs(epochs), RatisMember.BACKGROUND));
+    }
+
+    @Override
     public boolean isVoting() {
         RatisMember running = findRunningMember();
         return running != null && running.isVoting();

@@ -21,6 +21,9 @@ public interface ReplicatedLog {
     /** Returns the epochs above 0 that the operator gave up for the current one. */
     Set<Long> getSupersededEpochs();
 
+    /** Durably adds {@code epochs} to {@link #getSupersededEpochs}. The other members learn them from this one. */
+    CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs);
+
     /** Returns whether this member takes part in elections. */
     boolean isVoting();
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -65,6 +66,31 @@ class AbandonedRecoveryTest {
             group.startMembers(2);
             group.awaitConvergence();
             group.startMembers(0, 1);
+            group.awaitConvergence();
+        }
+    }
+
+    /** Member 0 misses the first recovery, whose epoch only the workers report. Its second recovery has the higher epoch. */
+    @Test
+    void membersOfAddedSupersededEpochRejoin() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(5);
+            List<Long> retainedIds = group.getStateMachine(0).getIds();
+            group.stopMembers(0, 1, 2);
+            RatisLog.forceRecovery(group.createOptions(1));
+            group.startMembers(1, 2);
+            group.awaitConvergence();
+            long lostEpoch = Epochs.getEpoch(group.pollMember(1).term());
+            group.stopMembers(1, 2);
+            RatisLog.forceRecovery(group.createOptions(0));
+            RatisLog.forceRecovery(group.createOptions(0));
+            group.acceptLoss(retainedIds);
+            group.startMembers(0);
+            group.awaitConvergence();
+
+            group.getLog(0).addSupersededEpochs(Set.of(lostEpoch)).join();
+
+            group.startMembers(1, 2);
             group.awaitConvergence();
         }
     }

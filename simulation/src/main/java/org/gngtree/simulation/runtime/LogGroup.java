@@ -112,8 +112,12 @@ public final class LogGroup {
         term += ReplicatedLog.TERMS_PER_EPOCH;
     }
 
-    Set<Long> getSupersededEpochs() {
+    public Set<Long> getSupersededEpochs() {
         return new TreeSet<>(supersededEpochs);
+    }
+
+    void addSupersededEpochs(Set<Long> epochs) {
+        supersededEpochs.addAll(epochs);
     }
 
     void addMember(LogMember member) {

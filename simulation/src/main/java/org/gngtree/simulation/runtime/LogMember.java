@@ -55,6 +55,12 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs) {
+        group.addSupersededEpochs(epochs);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public boolean isVoting() {
         return voting;
     }
