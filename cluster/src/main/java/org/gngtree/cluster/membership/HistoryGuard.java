@@ -156,7 +156,8 @@ final class HistoryGuard {
     private void beginEpoch() {
         checkHistoryIntact();
         epochStart.runUntil(() -> BeginEpoch.hasBegun(catalog.get(), epoch));
-        // The catalog also supersedes an epoch that only a node has reported. The coordinators of that epoch must rejoin too.
+        // The catalog also supersedes an epoch that only a node has reported. The coordinators of that epoch must
+        // rejoin too.
         epochExport.runUntil(() -> exportedEpochs.containsAll(listSupersededEpochs()));
     }
 
