@@ -118,7 +118,8 @@ class MembershipTest {
     }
 
     @Test
-    @ExpectedToFail("K38: after an address is edited by hand, the process at the old one is still accepted")
+    @ExpectedToFail(
+            "K38: after an edit by hand, or a replacement by 0.3.0 (K121), the process at the old address is accepted")
     void processAtFormerAddressCountsAsReplaced() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             RatisOptions.Member former = group.createOptions(1).getLocalMember();

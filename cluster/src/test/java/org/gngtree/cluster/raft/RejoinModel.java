@@ -107,7 +107,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         evaluatePoll(next, index, poll, minTerm != 0, successors);
     }
 
-    /** After a second forced recovery, or while the first has had no leader, a member must wait. */
+    /** After a second forced recovery a member must wait, and so must the others until the first recovery has led. */
     private boolean isStopNeedless(ModelState state, int index, PollResult poll) {
         if (poll.states().size() < Integer.bitCount(state.configuredMembers)) {
             return false;
@@ -117,7 +117,8 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         }
         return state.getEventCount(Event.DISK_FAULT) + state.getEventCount(Event.REPLACEMENT) == 0
                 && state.getEventCount(Event.FORCED_RECOVERY) < 2
-                && !poll.getBestState().hasUnusedRecovery();
+                && (!poll.getBestState().hasUnusedRecovery()
+                        || poll.getBestState().voters().contains(poll.localName()));
     }
 
     /** The counterpart of {@link MemberStarter}. */
