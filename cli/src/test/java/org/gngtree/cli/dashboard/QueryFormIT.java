@@ -246,10 +246,12 @@ class QueryFormIT extends DashboardFixture {
     void searchesWhileThePanelsWaitForALeader() throws InterruptedException {
         List<String> methodNames = List.of("getClusterStatus", "listBuilds", "listSchedules", "listDatasets");
         openForm();
+        browser.awaitText("#nodes", "worker-0");
+        browser.awaitText("#builds", "No build");
         methodNames.forEach(name -> api.setError(name, ErrorCode.UNAVAILABLE, "no leader"));
-        for (String panel : List.of("nodes", "builds", "datasets")) {
-            refreshUntil(".stale #" + panel, "");
-        }
+        refreshUntil(".stale #nodes", "worker-0");
+        refreshUntil(".stale #builds", "No build");
+        refreshUntil(".stale #datasets", "prints");
         methodNames.forEach(api::deferReply);
         api.deferReply("listImports");
         browser.runScript("""
