@@ -10,6 +10,9 @@ failed builds with the missing ids. No answer was wrong. In the other order it a
 **Fix.** [operations.md](../docs/operations.md#back-up-and-restore) has the procedure and the order. No code can mend the other order, because the rows are in no copy: that is the
 state of [K4](K4-three-destroyed-disks.md), and the cluster reports it in the same way. The tester's script therefore still fails for that order.
 
+A restore of all nodes leaves no trace of the later history, so the cluster cannot know that it is giving out ids and version numbers again. A forced recovery
+skips them, as the procedure says.
+
 **Cost.** None.
 
 **Test.** `StoredReleaseIT` starts clusters from copies of stopped ones. The copy of a running cluster has no test.

@@ -18,6 +18,9 @@ times resumes at once. Without a backward jump a due time still runs exactly onc
 **Cost.** One extra build whenever the leader's clock passes a due time again. That includes the return of a clock from the
 past, and elections among coordinators whose clocks lie on both sides of a due time.
 
+The lost half of the old promise, that a due time runs once if only the leader's clock falls behind, is a known issue. Its test is
+`ScheduleTest.runsOnceWhenOnlyTheLeadersClockFallsBehind`.
+
 **Tests.** `RunPlannerTest.runsTheDueTimesAgainThatRanEarly` and `ScheduleTest.runsEachDueTimeThatTheClocksPassWhenTheyJump`,
 which replace tests that required the skip. The simulation's `schedule-once` now permits a second build only after the log
 has recorded a leader's clock before that due time.

@@ -20,6 +20,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file that ends the workers that read it. A worker that survives refuses the path, which shows that it got the task. */
 class FatalLoadTest {
@@ -59,6 +60,18 @@ class FatalLoadTest {
             long importId = beginImport();
             scripted.cluster.getNode("worker-0").getMachine().killProcess();
             scripted.cluster.getNode("worker-1").getMachine().killProcess();
+
+            assertThatThrownBy(() -> loadFile("coordinator-0", importId))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K61: two unrelated crashes during one task count as a fatal file, and give 500")
+    void twoUnrelatedCrashesDoNotStopTheTask() {
+        fatalReadCount = 2;
+        scripted.runUnchecked(() -> {
+            long importId = beginImport();
 
             assertThatThrownBy(() -> loadFile("coordinator-0", importId))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fails leaders and moves their clocks around the due times of a schedule that runs every five minutes. */
 class ScheduleTest {
@@ -98,6 +99,19 @@ class ScheduleTest {
                     dueTime.plus(PERIOD),
                     dueTime.plus(PERIOD),
                     dueTime.plus(PERIOD.multipliedBy(2)));
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K29: a due time runs again after the leader's clock alone was behind")
+    void runsOnceWhenOnlyTheLeadersClockFallsBehind() {
+        runWithSchedule(dueTime -> {
+            sleepUntil(dueTime.plus(RECOVERY_TIME));
+            for (long offsetMillis : new long[] {-PERIOD.toMillis(), 0}) {
+                getLeader().getMachine().setWallClockOffset(offsetMillis);
+                scripted.client.sleep(RECOVERY_TIME);
+            }
+            assertCommittedRuns(dueTime);
         });
     }
 

@@ -33,7 +33,13 @@ class RunPlannerTest {
 
     @Test
     void resumesAfterAJumpFarAheadAndBack() {
-        assertThat(advanceClock(1, 400.5, 1.5, 1.6, 2, 3)).containsExactly(1L, 400L, 2L, 3L);
+        assertThat(advanceClock(1, 400.5, 1.5, 400.5, 1.6, 2, 3)).containsExactly(1L, 400L, 400L, 2L, 3L);
+    }
+
+    @Test
+    void runsOncePerReturnFromThePast() {
+        assertThat(advanceClock(-400.5, 0.6, 1, 2, 0.7, 1, 2, -400.5, 2.5, 3))
+                .containsExactly(0L, 1L, 2L, 1L, 2L, 2L, 3L);
     }
 
     @Test

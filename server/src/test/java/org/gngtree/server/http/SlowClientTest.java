@@ -73,9 +73,14 @@ class SlowClientTest {
 
             assertProblem(fixture.sendRequest(UPLOAD, "1234"), ErrorCode.OVERLOADED, "concurrent chunk uploads");
 
-            // The lag starts at the server's first read, which may be late, so a later refusal may be the one that
-            // disconnects.
-            waitUntil(() -> fixture.sendRequest(UPLOAD, "1234").statusCode() == 204);
+            // The lag starts at the server's first read, which may be late, so a later refusal may disconnect.
+            long deadlineNanoTime =
+                    System.nanoTime() + SHORT_LAG.multipliedBy(25).toNanos();
+            while (fixture.sendRequest(UPLOAD, "1234").statusCode() != 204) {
+                assertThat(deadlineNanoTime - System.nanoTime())
+                        .as("the time left for the disconnection")
+                        .isPositive();
+            }
             waitUntil(() -> sumReservedBytes(fixture) == 0);
         }
     }

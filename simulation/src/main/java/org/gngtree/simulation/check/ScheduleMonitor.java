@@ -57,6 +57,11 @@ public final class ScheduleMonitor implements ClusterListener {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
             cluster.getTrace()
                     .require(
+                            dueTime.toEpochMilli() <= advance.submitEpochMillis(),
+                            "schedule-once",
+                            () -> dueTime + " runs before the leader's clock has reached it");
+            cluster.getTrace()
+                    .require(
                             passedDueTimes.add(dueTime),
                             "schedule-once",
                             () -> dueTime + " runs again after " + dueTimes);
