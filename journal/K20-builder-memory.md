@@ -14,7 +14,8 @@ missing partitions. The pulls of training samples use it too. A shard's writer r
 **Rejected, without a run.** Adding both copies to the task's reservation would halve the tasks that run at once, or the size of shards.
 
 **Cost.** A call with several replies now alternates between fetching and unpacking. A reply that overlaps a substitute's is discarded, and its other
-partitions are requested again. A writer waits while sorts fill their pool, and the reverse.
+partitions are requested again. A writer waits while sorts fill their pool, and the reverse. These costs were not timed alone; [K18](K18-build-starvation.md) has
+build times that include them. The bug's script still passes.
 
 **Still outside the pools.** One reply per call in flight: the transfer size, plus at most one partition's part. A relay of the `two_hop` plan, which is not the
 default, still joins the rows of its sources in one message.
