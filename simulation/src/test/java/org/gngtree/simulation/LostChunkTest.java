@@ -290,15 +290,43 @@ class LostChunkTest {
     void damagedReplicasOfALabelFileAreCombined() {
         scripted.runScenario(() -> {
             scripted.importer.uploadFiles(RowFileScenario.ROW_COUNT, /* labelled= */ true);
-            Blob labels = cluster.getCommittedCatalog().blobs().values().stream()
-                    .filter(blob -> BlobKind.LABELS.matchesName(blob.name()))
-                    .findFirst()
-                    .orElseThrow();
+            Blob labels = findFirstLabelFile();
             List<SimulatedNode> holders = scripted.listHolders(labels);
             IntStream.range(0, 200).forEach(getFile(holders.get(0), labels.name())::invertByte);
             getFile(holders.get(1), labels.name()).invertByte((int) labels.size() / 2);
             getFile(holders.get(2), labels.name()).truncateContents((int) labels.size() * 3 / 4);
             holders.forEach(this::restartNode);
+            scripted.convergence.awaitStorage();
+        });
+    }
+
+    /** Full disks delay the merge until the catalog has dropped the draining holder. */
+    @ParameterizedTest(name = "the drain is cancelled: {0}")
+    @ValueSource(booleans = {false, true})
+    void labelMergeReadsTheCopyOfADrainingHolder(boolean isCancelled) {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(RowFileScenario.ROW_COUNT, /* labelled= */ true);
+            scripted.convergence.awaitStorage();
+            Blob labels = findFirstLabelFile();
+            List<SimulatedNode> holders = scripted.listHolders(labels);
+            List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+            String drainedName = holders.getFirst().getName();
+            workers.forEach(worker -> worker.getMachine().getDisk().fillSpace(0));
+            IntStream.range(0, 3)
+                    .forEach(index -> getFile(holders.get(index), labels.name()).invertByte(100 + index));
+            startDrain(holders.getFirst());
+            // The first scrub, which finds the damage, starts within 10 simulated minutes.
+            scripted.client.sleep(Duration.ofMinutes(5));
+            scripted.convergence.waitUntilResolved("draining-holder-is-dropped", () -> {
+                Blob current = cluster.getCommittedCatalog().requireBlob(labels.name());
+                return current.replicas().contains(drainedName) ? current.toString() : null;
+            });
+            if (isCancelled) {
+                scripted.client.runWithRetries("cancel drain", api -> api.setDraining(drainedName, false, null));
+            }
+
+            workers.forEach(worker -> worker.getMachine().getDisk().freeSpace());
+
             scripted.convergence.awaitStorage();
         });
     }
@@ -435,6 +463,13 @@ class LostChunkTest {
             assertThat(getBuilder(0).getMachine().getDisk().hasIntactFile(getRowsName(0)))
                     .isTrue();
         });
+    }
+
+    private Blob findFirstLabelFile() {
+        return cluster.getCommittedCatalog().blobs().values().stream()
+                .filter(blob -> BlobKind.LABELS.matchesName(blob.name()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void assertInputIsRestored() {

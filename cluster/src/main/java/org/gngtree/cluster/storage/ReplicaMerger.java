@@ -3,9 +3,11 @@ package org.gngtree.cluster.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
@@ -33,20 +35,19 @@ final class ReplicaMerger {
 
     /** Stores {@code blob} on this worker, or throws if the result of the vote fails its checksum. */
     void mergeReplicas(Blob blob) {
+        List<String> holders = findHolders(blob);
         int pieceBytes = node.settings().transferBytes();
         try (TemporaryFile file = store.createTemporaryFile(blob.size());
                 var _ = node.memory()
-                        .reserveBytes(
-                                MemoryPool.TRANSFERS,
-                                (blob.replicas().size() + 1) * Math.min(pieceBytes, blob.size()))) {
+                        .reserveBytes(MemoryPool.TRANSFERS, (holders.size() + 1) * Math.min(pieceBytes, blob.size()))) {
             for (long position = 0; position < blob.size(); position += pieceBytes) {
                 var request =
                         new ReadRequest(blob.name(), position, (int) Math.min(pieceBytes, blob.size() - position));
                 List<ByteBuffer> copies = new ArrayList<>();
-                for (String replica : blob.replicas()) {
+                for (String holder : holders) {
                     Tasks.tryAction(
                             "Reading " + blob.name(),
-                            () -> copies.add(node.peers().callNode(replica, READ, request)));
+                            () -> copies.add(node.peers().callNode(holder, READ, request)));
                 }
                 file.appendBytes(node.scheduler()
                         .runWork(Scheduler.WorkClass.BACKGROUND, () -> mergeCopies(copies, request.length())));
@@ -57,6 +58,45 @@ final class ReplicaMerger {
             }
             file.commitAs(blob.name());
         }
+    }
+
+    /**
+     * Returns the workers with a copy of {@code blob}. A drain removes a worker from the replicas of a lost file, and its damaged
+     * copy is in no heartbeat, so the other workers are searched if the replicas have too few copies for a vote. Only the
+     * draining ones are searched if no copy is found otherwise, which bounds the calls for a file that is unreachable or gone.
+     */
+    private List<String> findHolders(Blob blob) {
+        List<String> holders = new ArrayList<>();
+        blob.replicas().stream().filter(worker -> hasCopy(worker, blob)).forEach(holders::add);
+        Catalog catalog = node.getCatalog();
+        addUnlistedHolders(
+                holders,
+                blob,
+                catalog.members().entrySet().stream()
+                        .filter(entry -> entry.getValue().draining())
+                        .map(Map.Entry::getKey)
+                        .toList());
+        if (!holders.isEmpty()) {
+            addUnlistedHolders(holders, blob, catalog.listAcceptingWorkers());
+        }
+        return holders;
+    }
+
+    private void addUnlistedHolders(List<String> holders, Blob blob, List<String> candidates) {
+        for (String worker : candidates) {
+            if (holders.size() < Catalog.MAX_REPLICA_COUNT
+                    && !blob.replicas().contains(worker)
+                    && !node.peers().isSuspected(worker)
+                    && hasCopy(worker, blob)) {
+                holders.add(worker);
+            }
+        }
+    }
+
+    private boolean hasCopy(String worker, Blob blob) {
+        return Tasks.tryAction(
+                "Locating " + blob.name(),
+                () -> node.peers().callNode(worker, READ, new ReadRequest(blob.name(), 0, 0)));
     }
 
     /** Applies the Boyer-Moore majority vote to each position, among the copies that reach it. */
