@@ -198,12 +198,15 @@ class ClusterCommandsIT {
     void stopEndsNodesWithoutPidFilesAndFailsForNodesThatItCannotFind() throws Exception {
         List<String> pids =
                 runClusterCommand("start", "--coordinators", 1, "--workers", 1).findValuesAsString("pid");
+        // A running coordinator would exit at its next write to the moved directory.
+        sendSignal("STOP", String.join(" ", pids));
         Path movedDirectory = Files.move(clusterDirectory, directory.resolve("moved"));
         try {
             launcher.runCommand("cluster", "stop", "--directory", movedDirectory)
                     .assertFailure("is still running");
         } finally {
             Files.move(movedDirectory, clusterDirectory);
+            sendSignal("CONT", String.join(" ", pids));
         }
         Files.move(clusterDirectory.resolve("pids"), directory.resolve("pids"));
         try {
