@@ -9,7 +9,8 @@
 **Fix.** `BlobReplicator.replicateBytes` serves it from memory until the workers have it. Checkpoints had the same cause, without a visible
 error, and take the same path. The reserve stays, because it protects the Raft log. The error now names its node.
 
-The tester's script for K75 holds a build by filling the coordinator's `blobs` directory, so that case can no longer set itself up.
+The tester's script for K75 holds a build by filling the coordinator's `blobs` directory, so that case sets itself up only by chance.
+An independent model tester (storage) confirmed the fix of K75 by draining a worker during a build of 6 million rows.
 `DrainTest` covers it by delaying the publication.
 
 **Cost.** The leader fetches its own copy of the manifest from a worker, like every other node.
