@@ -28,6 +28,8 @@ class VerifyTest {
         scripted.runScenario(() -> {
             scripted.importer.appendRows(1000);
             scripted.builds.awaitBuild(scripted.builds.submitBuildWithRowFiles(scripted.dataset));
+            // The preloader would notice a deleted file first, after which it is merely absent.
+            scripted.client.sleep(Duration.ofSeconds(30));
             List<String> rowFileNames = new ArrayList<>();
             for (SimulatedNode node : scripted.cluster.getNodes()) {
                 SimulatedDisk disk = node.getMachine().getDisk();
@@ -49,9 +51,7 @@ class VerifyTest {
                     .orElseThrow();
             assertThat(report.problems()).isEmpty();
             assertThat(report.damagedReplicas()).isEmpty();
-            // A deleted file that another read has missed first is merely absent, which a row file may be.
-            assertThat(report.damagedCacheFiles())
-                    .hasSizeBetween(deletesFiles ? 1 : rowFileNames.size(), rowFileNames.size());
+            assertThat(report.damagedCacheFiles()).hasSameSizeAs(rowFileNames);
         });
     }
 

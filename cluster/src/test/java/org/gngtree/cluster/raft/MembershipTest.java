@@ -170,6 +170,24 @@ class MembershipTest {
         }
     }
 
+    /** The former leader may or may not have stepped down when the recovered member polls it. */
+    @Test
+    void recoveryBesideALeaderWithoutMajorityTakesEffectAtTheLatestWhenRepeated() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int running = group.startGroup(10);
+            int recovered = group.listOthers(running)[0];
+            group.stopMembers(group.listOthers(running));
+            RatisLog.forceRecovery(group.createOptions(recovered));
+            group.startMembers(recovered);
+            LoopbackGroup.waitUntil("one side yields", () -> group.hasFailed(running) || group.hasWitness(recovered));
+
+            group.stopMembers(running, recovered);
+            RatisLog.forceRecovery(group.createOptions(recovered));
+            group.startMembers(recovered, running);
+            group.awaitConvergence();
+        }
+    }
+
     /** A recovery that finds a leader counts as abandoned, so it starts after the leader has noticed the loss of its majority. */
     @ParameterizedTest(name = "the running member was the leader: {0}")
     @ValueSource(booleans = {false, true})

@@ -48,18 +48,20 @@ public final class ScheduleMonitor implements ClusterListener {
     @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
         Catalog catalog = cluster.getCommittedCatalog();
-        if (committed && command instanceof ScheduleCommands.AdvanceSchedule advance) {
-            passedDueTimes.removeIf(Instant.ofEpochMilli(advance.submitEpochMillis())::isBefore);
+        if (!committed && command instanceof ScheduleCommands.AdvanceSchedule advance) {
+            long leaderEpochMillis = leader.getMachine().getProcess().getEpochMillis();
+            Long dueEpochMillis = advance.dueEpochMillis();
+            cluster.getTrace()
+                    .require(
+                            dueEpochMillis == null || dueEpochMillis <= leaderEpochMillis,
+                            "schedule-once",
+                            () -> advance + " precedes its due time on the leader's clock");
+            passedDueTimes.removeIf(Instant.ofEpochMilli(leaderEpochMillis)::isBefore);
         }
         if (catalog.lastId() > lastId
                 && command instanceof ScheduleCommands.AdvanceSchedule advance
                 && advance.dataset().equals(dataset.getName())) {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
-            cluster.getTrace()
-                    .require(
-                            dueTime.toEpochMilli() <= advance.submitEpochMillis(),
-                            "schedule-once",
-                            () -> dueTime + " runs before the leader's clock has reached it");
             cluster.getTrace()
                     .require(
                             passedDueTimes.add(dueTime),
