@@ -11,9 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -24,7 +22,6 @@ import org.gngtree.cli.console.CommandFailure;
 import org.gngtree.cli.loopback.LoopbackStatus.State;
 import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
-import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeAddress;
@@ -98,15 +95,12 @@ public final class LoopbackCluster implements AutoCloseable {
 
     /** Asks all running nodes at once, so that paused nodes delay the result by one timeout in total. */
     public LoopbackStatus getStatus() {
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<LoopbackStatus.Node>> requests = IntStream.range(0, nodes.size())
-                    .mapToObj(index -> CompletableFuture.supplyAsync(() -> getNodeStatus(index), executor))
-                    .toList();
-            List<LoopbackStatus.Node> statuses =
-                    requests.stream().map(Tasks::joinUnwrapped).toList();
-            return new LoopbackStatus(
-                    statuses.stream().map(LoopbackStatus.Node::endpoint).toList(), statuses);
-        }
+        List<LoopbackStatus.Node> statuses = IntStream.range(0, nodes.size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(nodes.size(), this::getNodeStatus))
+                .toList();
+        return new LoopbackStatus(
+                statuses.stream().map(LoopbackStatus.Node::endpoint).toList(), statuses);
     }
 
     /** Kills the nodes and waits for their exit. Nodes have no shutdown procedure, and SIGKILL ends paused ones too. */
