@@ -59,6 +59,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | Interfaces | [command-line](command-line.md) | Generators, failover and start-up |
 | | [python-client](python-client.md) | The client's HTTP layer |
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |
+| | [contradictions](contradictions.md) | Which of two conflicting statements of the manual holds |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |

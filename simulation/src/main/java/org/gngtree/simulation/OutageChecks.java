@@ -31,7 +31,8 @@ import org.gngtree.simulation.workload.QueryClient;
 /** Checks what a fully replicated cluster promises during specific outages. The dataset must have a version. */
 final class OutageChecks {
     private static final int QUERY_COUNT = 12;
-    private static final Duration QUERY_ERROR_TIMEOUT = Duration.ofSeconds(35);
+    /** The documented 30 s, and the time that the request and its reply take to travel. */
+    private static final Duration QUERY_ERROR_TIMEOUT = Duration.ofMillis(30_100);
 
     private final SimulatedCluster cluster;
     private final SimulationRandom random;
