@@ -1,6 +1,8 @@
 package org.gngtree.api;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * An import. Each chunk holds 1 to {@code maxChunkRowCount} rows.
@@ -10,6 +12,8 @@ import java.util.List;
  * @param storedChunkIndexes the chunks whose rows a resumed import need not send again
  * @param chunkEndpoints the workers' base URLs. Element {@link #selectWorkerIndex} stores a chunk while the available
  *     workers stay the same. Every other node accepts the chunk too, and forwards it.
+ * @param unacknowledgedImports while this import is open, the unacknowledged ones that added a file with one of its
+ *     fingerprints to the dataset
  */
 public record ImportSession(
         long id,
@@ -17,12 +21,32 @@ public record ImportSession(
         boolean open,
         boolean unacknowledged,
         List<Integer> storedChunkIndexes,
-        List<String> chunkEndpoints) {
+        List<String> chunkEndpoints,
+        List<UnacknowledgedImport> unacknowledgedImports) {
     /** The upper limit of a chunk's size for any dimension. */
     public static final int MAX_CHUNK_BYTES = 32 << 20;
 
     /** 2^32 divided by the golden ratio, whose multiples spread evenly modulo 2^32. */
     private static final int GOLDEN_MULTIPLIER = 0x9E3779B9;
+
+    /** A committed import, with those of its files that the dataset still lists. */
+    public record UnacknowledgedImport(long id, List<ImportedFile> files) {}
+
+    /** Releases before 0.4.0 send no {@code unacknowledgedImports}. */
+    @JsonCreator
+    public ImportSession {
+        unacknowledgedImports = Objects.requireNonNullElse(unacknowledgedImports, List.of());
+    }
+
+    public ImportSession(
+            long id,
+            int maxChunkRowCount,
+            boolean open,
+            boolean unacknowledged,
+            List<Integer> storedChunkIndexes,
+            List<String> chunkEndpoints) {
+        this(id, maxChunkRowCount, open, unacknowledged, storedChunkIndexes, chunkEndpoints, List.of());
+    }
 
     /**
      * Returns which of {@code workerCount} workers stores a chunk. Each round of {@code workerCount} consecutive chunks gives

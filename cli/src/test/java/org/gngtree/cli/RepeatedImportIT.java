@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -116,7 +117,6 @@ class RepeatedImportIT {
 
     /** Release 0.3.0 found no header above a comment, so its key covers no column names. */
     @Test
-    @ExpectedToFail("K118: an import of an earlier release that read other column names or files is not recognized")
     void repetitionIsRecognizedAlthoughAnEarlierReleaseReadNoHeader() throws IOException {
         Path file = writeFile("1.csv", "x,y\n# calibrated\n0.0,0.0\n");
         assertRowCount(runImport(file), 1);
@@ -131,6 +131,34 @@ class RepeatedImportIT {
         }
 
         assertRowCount(runImport(file), 2);
+    }
+
+    /** Release 0.3.0 read a file again through each link. */
+    @Test
+    void repetitionIsRecognizedAlthoughAnEarlierReleaseReadALinkToo() throws IOException {
+        importWithoutAcknowledgement(writeFile("1.csv", "1.5,2.5\n"), setLink("latest.csv", "1.csv"));
+
+        assertRowCount(runImport(directory), 2);
+        assertRowCount(runImport(directory), 3);
+    }
+
+    @Test
+    void repetitionThatSelectsOtherFilesIsRefused() throws IOException {
+        Path first = writeFile("1.csv", "1.5,2.5\n");
+        Path second = writeFile("2.csv", "3.5,4.5\n");
+        importWithoutAcknowledgement(first, second);
+        Path third = writeFile("3.csv", "5.5,6.5\n");
+
+        runImport(directory).assertFailure("1.csv", "interrupted", "--skip-imported");
+        runImport(second).assertFailure("2.csv", "interrupted");
+        runImport(first, second, first).assertFailure("interrupted");
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.listImports()).isEmpty();
+        }
+        assertRowCount(importNewFiles(), 3);
+        assertRowCount(runImport(third, writeFile("copy.csv", "1.5,2.5\n")), 5);
+        assertRowCount(runImport(first, second), 5);
+        assertRowCount(runImport(second), 6);
     }
 
     /** The key is that of releases 0.2.0 and 0.3.0, whose interrupted imports a later release must find. */
@@ -221,7 +249,6 @@ class RepeatedImportIT {
     }
 
     @Test
-    @ExpectedToFail("K120: a new file is refused at the path of a held file that was renamed")
     void newFileAtThePathOfARenamedOneIsAppended() throws IOException {
         Path current = writeFile("current.csv", formatRows(0, 10));
         assertRowCount(importNewFiles(), 10);
@@ -230,6 +257,12 @@ class RepeatedImportIT {
         writeFile("current.csv", formatRows(10, 20));
 
         assertRowCount(importNewFiles(), 20);
+        Files.delete(directory.resolve("1.csv"));
+        Files.move(current, directory.resolve("2.csv"));
+        writeFile("current.csv", formatRows(20, 30));
+        assertRowCount(importNewFiles(), 30);
+        writeFile("current.csv", formatRows(30, 40));
+        importNewFiles().assertFailure("same path", "--id 3");
     }
 
     @Test
@@ -314,12 +347,52 @@ class RepeatedImportIT {
         assertRowCount(importNewFiles(), 2);
     }
 
+    /** The first row is deleted, corrected or preceded by another, or the start is deleted while the file grows. */
+    @ParameterizedTest
+    @CsvSource({"100, 0, 1, 100", "100, 1, 1, 100", "8, 1, 1, 8", "100, 1, 0, 100", "3000, 0, 400, 4000"})
+    void renamedFileWithAnotherFirstRowIsRefused(int heldRowCount, int addedRowCount, int firstRow, int endRow)
+            throws IOException {
+        writeFile("1.csv", formatRows(0, heldRowCount));
+        assertRowCount(importNewFiles(), heldRowCount);
+        writeFile("2.csv", "7.75,7.75\n".repeat(addedRowCount) + formatRows(firstRow, endRow));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renamedPartialCopyOfThreeRowsIsRefused(boolean importsPartFirst) throws IOException {
+        String whole = formatRows(0, 100);
+        String part = whole.substring(0, whole.indexOf("\n3.5") - 1);
+        writeFile("1.csv", importsPartFirst ? part : whole);
+        importNewFiles().assertSuccess();
+
+        writeFile("2.csv", importsPartFirst ? whole : part);
+
+        importNewFiles().assertFailure("2.csv", "--id 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "8, 7, 8"})
+    void filesWithTheSameReferenceRowsAreAppended(int leadingCount, int ownCount, int trailingCount)
+            throws IOException {
+        for (int day = 1; day <= 2; day++) {
+            writeFile(
+                    day + ".csv",
+                    formatRows(0, leadingCount)
+                            + formatRows(100 * day, 100 * day + ownCount)
+                            + formatRows(0, trailingCount));
+
+            assertRowCount(importNewFiles(), (long) day * (leadingCount + ownCount + trailingCount));
+        }
+    }
+
     @Test
-    @ExpectedToFail("K5: a renamed file whose first row has changed counts as a new one")
-    void renamedFileWithAnotherFirstRowIsRefused() throws IOException {
+    @ExpectedToFail("K5: a renamed file whose rows were reordered counts as a new one")
+    void renamedFileWithReorderedRowsIsRefused() throws IOException {
         writeFile("1.csv", formatRows(0, 100));
         assertRowCount(importNewFiles(), 100);
-        writeFile("2.csv", formatRows(1, 100));
+        writeFile("2.csv", String.join("\n", formatRows(0, 100).lines().toList().reversed()));
 
         importNewFiles().assertFailure("--id 1");
     }

@@ -1,7 +1,6 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.ImportedFile;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
@@ -77,7 +77,7 @@ public final class FileImport {
             checkFileCount(inputs.size());
             // Inspection comes first, because it refuses most invalid files after a few bytes.
             VectorFiles files = concatenateFiles(inputs, VectorFiles.inspectFiles(inputs, options), existing);
-            return appendFiles(files, new FileFingerprints(client, settings, inputs));
+            return appendFiles(files, new FileFingerprints(client, settings, inputs), null);
         }
         FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs);
         List<FileIdentity> identities = listIdentities(existing);
@@ -95,7 +95,7 @@ public final class FileImport {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
             checkNewFiles(
                     files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing.isPresent());
-            result = appendFiles(files, fingerprints);
+            result = appendFiles(files, fingerprints, changeCheck.findLastRenamedFileId(files.getFiles()));
         }
         selection.getMessages().forEach(console::printMessage);
         return result;
@@ -112,10 +112,14 @@ public final class FileImport {
             changeCheck.checkColumnOrder(file, knownFiles);
             RowRange firstRows;
             try (VectorFile.RowCursor cursor = file.openCursor()) {
-                firstRows = RowRange.readRows(cursor, 0, changeCheck.countComparedRows(file), file.dimension());
+                firstRows = RowRange.readRows(
+                        cursor,
+                        0,
+                        Math.max(changeCheck.countComparedRows(file), StoredRowCheck.countSearchedRows(file)),
+                        file.dimension());
             }
             changeCheck.checkFirstRows(file, firstRows);
-            storedRowCheck.checkFile(file, Arrays.copyOf(firstRows.values(), file.dimension()));
+            storedRowCheck.checkFile(file, firstRows);
             copyCheck.addFile(file, firstRows);
         }
         copyCheck.checkFiles();
@@ -179,7 +183,8 @@ public final class FileImport {
         return fingerprints;
     }
 
-    private ImportRequest createRequest(VectorFiles files, Map<String, String> fingerprints) {
+    private ImportRequest createRequest(
+            VectorFiles files, Map<String, String> fingerprints, @Nullable Long lastRenamedFileId) {
         return new ImportRequest(
                         files.getDimension(),
                         files.getRowCount(),
@@ -188,22 +193,28 @@ public final class FileImport {
                         !settings.skipsImported())
                 .withSchema(
                         files.getColumnNames(),
-                        Boolean.TRUE.equals(settings.readOptions().normalizes()));
+                        Boolean.TRUE.equals(settings.readOptions().normalizes()))
+                .withLastRenamedFileId(lastRenamedFileId);
     }
 
-    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
+    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints, @Nullable Long lastRenamedFileId)
+            throws IOException {
         // A link may have another target later or on another machine, so the dataset records targets and the key has
         // none.
         Map<String, String> fingerprints = nameFingerprints(files, fileFingerprints, InputFile::getRealLocation);
-        ImportRequest request = createRequest(files, fingerprints);
-        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(
-                createRequest(files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation))));
+        ImportRequest request = createRequest(files, fingerprints, lastRenamedFileId);
+        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(createRequest(
+                files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation), lastRenamedFileId)));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
             String key = keyPrefix + "-" + attempt;
             Supplier<ImportSession> readSession = () -> client.beginImport(settings.dataset(), request, key);
             ImportSession session = readSession.get();
             if (session.open()) {
+                Optional<Result> repetition = findRepetition(session, files, fileFingerprints);
+                if (repetition.isPresent()) {
+                    return repetition.get();
+                }
                 Function<ImportSession, ChunkTransfer> transferFactory = current -> new ChunkTransfer(
                         client, console, current, files.getFiles(), List.copyOf(fingerprints.keySet()));
                 return new Result(completeImport(session, transferFactory, readSession), session.id());
@@ -217,16 +228,38 @@ public final class FileImport {
                 long removedCount =
                         identities.stream().filter(FileIdentity::removed).count();
                 if (identities.size() == files.getFiles().size() && removedCount < identities.size()) {
-                    console.printMessage("an interrupted command has already committed these files as import "
-                            + session.id() + "; nothing was appended"
-                            + (removedCount == 0 ? "" : ". Since then, " + removedCount + " of them were removed"));
-                    return new Result(existing.orElseThrow(), session.id());
+                    return reportRepetition(existing.orElseThrow(), session.id(), removedCount);
                 }
                 // All its files were removed since, or the dataset was deleted. Left unacknowledged, it would later
                 // match the files appended now.
                 client.acknowledgeImport(session.id());
             }
         }
+    }
+
+    /** Aborts the open {@code session} if an interrupted command with another key has committed some of {@code files}. */
+    private Optional<Result> findRepetition(ImportSession session, VectorFiles files, FileFingerprints fingerprints)
+            throws IOException {
+        InterruptedImports interrupted =
+                new InterruptedImports(session.unacknowledgedImports(), files.getFiles(), fingerprints);
+        Optional<IOException> refusal = interrupted.findRefusal();
+        if (refusal.isEmpty()) {
+            return Optional.empty();
+        }
+        client.abortImport(session.id());
+        ImportSession.UnacknowledgedImport repeated =
+                interrupted.findRepeatedImport().orElseThrow(refusal::get);
+        return Optional.of(reportRepetition(
+                client.getDataset(settings.dataset()),
+                repeated.id(),
+                repeated.files().stream().filter(ImportedFile::removed).count()));
+    }
+
+    private Result reportRepetition(DatasetStatus status, long importId, long removedCount) {
+        console.printMessage("an interrupted command has already committed these files as import "
+                + importId + "; nothing was appended"
+                + (removedCount == 0 ? "" : ". Since then, " + removedCount + " of them were removed"));
+        return new Result(status, importId);
     }
 
     /** Aborts the import if no repetition can complete it. After any other failure it stays open for resumption. */

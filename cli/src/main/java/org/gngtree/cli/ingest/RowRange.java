@@ -15,6 +15,11 @@ record RowRange(long firstRow, int dimension, float[] values, List<String> label
         return new RowRange(firstRow, dimension, values, cursor.readRows(firstRow, rowCount, values, 0));
     }
 
+    /** Returns a copy of the row at {@code index}. */
+    float[] copyRow(int index) {
+        return Arrays.copyOfRange(values, index * dimension, (index + 1) * dimension);
+    }
+
     /** Returns the checksum of the rows from index {@code start} to before {@code end}, with their numbers in the file as ids. */
     long sumRows(int start, int end) {
         return RowChecksum.sumRows(RowBlock.wrap(

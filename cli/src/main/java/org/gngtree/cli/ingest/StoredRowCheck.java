@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.core.data.RowBlock;
@@ -30,55 +32,148 @@ final class StoredRowCheck {
     /** Unrelated files can start with this many equal rows, such as measurements of reference materials. */
     private static final int MAX_REFERENCE_ROW_COUNT = 64;
 
+    /** The anchors of held files are sought among so many rows at the start of a new file. */
+    private static final int MAX_SEARCHED_ROW_COUNT = 1024;
+
     private final ClusterApi client;
     private final String dataset;
-    private final Map<Long, Long> storedHashesById = new ConcurrentHashMap<>();
-    private final Map<Long, List<ImportedFile>> filesByFirstRow;
+    private final Map<Long, RowHashes> storedHashesById = new ConcurrentHashMap<>();
+    private final Map<Long, List<Anchor>> anchorsByHash;
 
-    /** Reads the first row of each of the dataset's {@code files}. */
+    /** A row of a held file, by which a new file is aligned with it. */
+    private record Anchor(ImportedFile file, long row) {}
+
+    /** {@code prefix} omits the last value, inside which a partial copy can end. */
+    private record RowHashes(long whole, long prefix) {
+        static RowHashes hashValues(float[] values) {
+            float[] prefix = values.clone();
+            prefix[prefix.length - 1] = 0;
+            return new RowHashes(hashRow(values), hashRow(prefix));
+        }
+    }
+
+    /** The rows of a new file from which samples are taken. */
+    private record SampleRange(long firstRow, long rowCount) {}
+
+    /** Reads the first row of each of the dataset's {@code files}, and one that survives a change of the file's start. */
     StoredRowCheck(ClusterApi client, String dataset, List<ImportedFile> files) {
         this.client = client;
         this.dataset = dataset;
-        filesByFirstRow = files.stream()
-                .filter(file -> !file.removed() && file.rowCount() > MIN_MATCH_COUNT)
-                .gather(Gatherers.<ImportedFile, Map.Entry<Long, ImportedFile>>mapConcurrent(
-                        THREAD_COUNT, file -> Map.entry(hashStoredRow(file.firstId()), file)))
+        anchorsByHash = files.stream()
+                .filter(file -> !file.removed())
+                .flatMap(StoredRowCheck::listAnchors)
+                .gather(Gatherers.<Anchor, Map.Entry<Long, Anchor>>mapConcurrent(
+                        THREAD_COUNT,
+                        anchor -> Map.entry(
+                                hashStoredRow(anchor.file(), anchor.row()).whole(), anchor)))
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     }
 
-    void checkFile(VectorFile file, float[] firstRow) throws IOException {
-        Map<Long, List<Long>> samplesByRowCount = new HashMap<>();
-        for (ImportedFile known : filesByFirstRow.getOrDefault(hashRow(firstRow), List.of())) {
-            // The last row may be cut. A power of two lets files of different lengths share the requests.
-            long commonRowCount = Math.min(file.rowCount(), known.rowCount()) - 1;
-            long rowCount = Long.highestOneBit(commonRowCount);
-            if (rowCount < MIN_MATCH_COUNT) {
+    private static Stream<Anchor> listAnchors(ImportedFile file) {
+        return file.rowCount() <= MIN_MATCH_COUNT
+                ? Stream.of(new Anchor(file, 0))
+                : Stream.of(
+                        new Anchor(file, 0), new Anchor(file, Math.min(file.rowCount(), MAX_SEARCHED_ROW_COUNT) / 2));
+    }
+
+    /** Returns the number of rows that {@link #checkFile} needs. */
+    static int countSearchedRows(VectorFile file) {
+        return (int) Math.min(file.rowCount(), MAX_SEARCHED_ROW_COUNT);
+    }
+
+    void checkFile(VectorFile file, RowRange firstRows) throws IOException {
+        Map<SampleRange, List<Long>> samplesByRange = new HashMap<>();
+        long[] hashes = IntStream.range(0, countSearchedRows(file))
+                .mapToLong(row -> hashRow(firstRows.copyRow(row)))
+                .toArray();
+        Set<Long> earlierHashes = new HashSet<>();
+        for (int row = 0; row < hashes.length; row++) {
+            if (!earlierHashes.add(hashes[row])) {
                 continue;
             }
-            List<Long> samples = samplesByRowCount.get(rowCount);
-            if (samples == null) {
-                samples = hashSamples(file, rowCount);
-                samplesByRowCount.put(rowCount, samples);
-            }
-            if (matchesSamples(known, samples, rowCount / samples.size())
-                    && (rowCount > MAX_REFERENCE_ROW_COUNT || matchesLastRows(file, known, commonRowCount))) {
-                throw ChangedFileCheck.createError(
-                        file.input(),
-                        dataset,
-                        known.id(),
-                        known.name(),
-                        "has the same samples among its first " + rowCount + " rows");
+            for (Anchor anchor : anchorsByHash.getOrDefault(hashes[row], List.of())) {
+                if (row == 0 && anchor.row() == 0) {
+                    checkShortFile(file, firstRows, anchor.file());
+                    checkOverlap(file, anchor.file(), 0, 0, samplesByRange);
+                } else if (matchesNextRow(anchor, hashes, row)) {
+                    // The first of the common rows may be the changed one.
+                    long precedingCount = Math.min(row, anchor.row()) - 1;
+                    checkOverlap(
+                            file, anchor.file(), row - precedingCount, anchor.row() - precedingCount, samplesByRange);
+                }
             }
         }
     }
 
+    /** Excludes most chance matches of an anchor with one request per held file. */
+    private boolean matchesNextRow(Anchor anchor, long[] hashes, int row) {
+        return row + 1 < hashes.length
+                && anchor.file().rowCount() > MIN_MATCH_COUNT
+                && hashes[row + 1] != hashes[row]
+                && hashes[row + 1]
+                        == hashStoredRow(anchor.file(), anchor.row() + 1).whole();
+    }
+
+    /** Compares all values but the last of a file that has too few rows for samples. */
+    private void checkShortFile(VectorFile file, RowRange firstRows, ImportedFile known) throws IOException {
+        long rowCount = Math.min(file.rowCount(), known.rowCount());
+        if (rowCount > MIN_MATCH_COUNT || file.rowCount() == known.rowCount()) {
+            return;
+        }
+        int lastRow = (int) rowCount - 1;
+        if (IntStream.range(0, (lastRow + 1) * file.dimension() - 1)
+                                .mapToDouble(index -> firstRows.values()[index])
+                                .distinct()
+                                .count()
+                        >= MIN_MATCH_COUNT
+                && IntStream.range(0, lastRow)
+                        .allMatch(row -> hashRow(firstRows.copyRow(row))
+                                == hashStoredRow(known, row).whole())
+                && RowHashes.hashValues(firstRows.copyRow(lastRow)).prefix()
+                        == hashStoredRow(known, lastRow).prefix()) {
+            throw createError(
+                    file, known, "has the same first " + rowCount + " rows, apart perhaps from their last value");
+        }
+    }
+
+    /** Compares the rows of {@code file} from {@code firstRow} on with those of {@code known} from {@code firstKnownRow} on. */
+    private void checkOverlap(
+            VectorFile file,
+            ImportedFile known,
+            long firstRow,
+            long firstKnownRow,
+            Map<SampleRange, List<Long>> samplesByRange)
+            throws IOException {
+        // The last row may be cut. A power of two lets files of different lengths share the requests.
+        long commonRowCount = Math.min(file.rowCount() - firstRow, known.rowCount() - firstKnownRow) - 1;
+        long rowCount = Long.highestOneBit(commonRowCount);
+        // A shorter overlap can consist of reference rows that end one file and start the other.
+        if (rowCount < MIN_MATCH_COUNT || 2 * commonRowCount < Math.min(file.rowCount(), known.rowCount())) {
+            return;
+        }
+        SampleRange range = new SampleRange(firstRow, rowCount);
+        List<Long> samples = samplesByRange.get(range);
+        if (samples == null) {
+            samples = hashSamples(file, range);
+            samplesByRange.put(range, samples);
+        }
+        if (matchesSamples(known, firstKnownRow, samples, rowCount / samples.size())
+                && (rowCount > MAX_REFERENCE_ROW_COUNT
+                        || matchesLastRows(file, firstRow + commonRowCount, known, firstKnownRow + commonRowCount))) {
+            throw createError(
+                    file,
+                    known,
+                    "has the same samples among %d rows from its row %d on".formatted(rowCount, firstKnownRow));
+        }
+    }
+
     /** Tolerates one corrected row in a full sample. Starts at the end, where unrelated files differ first. */
-    private boolean matchesSamples(ImportedFile known, List<Long> samples, long step) {
+    private boolean matchesSamples(ImportedFile known, long firstKnownRow, List<Long> samples, long step) {
         Set<Long> matches = new HashSet<>();
         int mismatchCount = 0;
         for (int index = samples.size() - 1; index >= 0; index--) {
-            if (hashStoredRow(known.firstId() + index * step) == samples.get(index)) {
+            if (hashStoredRow(known, firstKnownRow + index * step).whole() == samples.get(index)) {
                 matches.add(samples.get(index));
             } else if (++mismatchCount > samples.size() / MAX_SAMPLE_COUNT) {
                 return false;
@@ -87,12 +182,14 @@ final class StoredRowCheck {
         return matches.size() >= MIN_MATCH_COUNT;
     }
 
-    /** Returns whether one of the two rows before {@code endRow} is equal in both files. */
-    private boolean matchesLastRows(VectorFile file, ImportedFile known, long endRow) throws IOException {
+    /** Returns whether one of the two rows before {@code endRow} equals its counterpart before {@code endKnownRow}. */
+    private boolean matchesLastRows(VectorFile file, long endRow, ImportedFile known, long endKnownRow)
+            throws IOException {
         try (VectorFile.RowCursor cursor = file.openCursor()) {
-            for (long row = endRow - 2; row < endRow; row++) {
-                if (hashRow(RowRange.readRows(cursor, row, 1, file.dimension()).values())
-                        == hashStoredRow(known.firstId() + row)) {
+            for (int distance = 2; distance > 0; distance--) {
+                if (hashRow(RowRange.readRows(cursor, endRow - distance, 1, file.dimension())
+                                .values())
+                        == hashStoredRow(known, endKnownRow - distance).whole()) {
                     return true;
                 }
             }
@@ -100,24 +197,29 @@ final class StoredRowCheck {
         return false;
     }
 
-    private static List<Long> hashSamples(VectorFile file, long rowCount) throws IOException {
+    private static List<Long> hashSamples(VectorFile file, SampleRange range) throws IOException {
         List<Long> hashes = new ArrayList<>();
         try (VectorFile.RowCursor cursor = file.openCursor()) {
-            for (long row = 0; row < rowCount; row += Math.max(1, rowCount / MAX_SAMPLE_COUNT)) {
-                hashes.add(hashRow(
-                        RowRange.readRows(cursor, row, 1, file.dimension()).values()));
+            for (long row = 0; row < range.rowCount(); row += Math.max(1, range.rowCount() / MAX_SAMPLE_COUNT)) {
+                hashes.add(hashRow(RowRange.readRows(cursor, range.firstRow() + row, 1, file.dimension())
+                        .values()));
             }
         }
         return hashes;
     }
 
-    private long hashStoredRow(long id) {
-        Long hash = storedHashesById.get(id);
-        if (hash == null) {
-            hash = hashRow(client.getRow(dataset, id).vector());
-            storedHashesById.put(id, hash);
+    private RowHashes hashStoredRow(ImportedFile known, long row) {
+        long id = known.firstId() + row;
+        RowHashes hashes = storedHashesById.get(id);
+        if (hashes == null) {
+            hashes = RowHashes.hashValues(client.getRow(dataset, id).vector());
+            storedHashesById.put(id, hashes);
         }
-        return hash;
+        return hashes;
+    }
+
+    private IOException createError(VectorFile file, ImportedFile known, String relation) {
+        return ChangedFileCheck.createError(file.input(), dataset, known.id(), known.name(), relation);
     }
 
     private static long hashRow(float[] values) {

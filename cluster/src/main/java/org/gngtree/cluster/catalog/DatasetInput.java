@@ -1,6 +1,7 @@
 package org.gngtree.cluster.catalog;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -47,6 +49,18 @@ public record DatasetInput(
         files.forEach(file -> identities.put(file.id(), file.toIdentity()));
         removedFiles.forEach(file -> identities.put(file.id(), file));
         return List.copyOf(identities.values());
+    }
+
+    /** Returns, by import id, the files of each import that added a present file with one of {@code fingerprints}. */
+    public SortedMap<Long, List<InputFile>> findImports(Collection<String> fingerprints) {
+        Set<String> fingerprintSet = new HashSet<>(fingerprints);
+        Set<Long> importIds = streamPresentFiles()
+                .filter(file -> fingerprintSet.contains(file.fingerprint()))
+                .map(InputFile::findImportId)
+                .collect(Collectors.toSet());
+        return files.stream()
+                .filter(file -> importIds.contains(file.findImportId()))
+                .collect(Collectors.groupingBy(InputFile::findImportId, TreeMap::new, Collectors.toList()));
     }
 
     /** Throws if rows with {@code schema} are not comparable to those of an earlier import. */
@@ -93,7 +107,7 @@ public record DatasetInput(
                         "another import has meanwhile added " + file.name() + " to dataset '" + source.dataset()
                                 + "'; repeat the import without that file");
             }
-            if (checksFileNames && source.files().fingerprints().containsKey(file.name())) {
+            if (checksFileNames && source.files().replacesFile(file)) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
                         "dataset '" + source.dataset() + "' holds " + file.name()

@@ -30,6 +30,10 @@ public record InputFile(
         return chunks.getFirst().labelBlobName() != null;
     }
 
+    long findImportId() {
+        return BlobNames.getOwnerId(chunks.getFirst().blobName());
+    }
+
     long countRows() {
         return chunks.getLast().firstId()
                 + chunks.getLast().rowCount()

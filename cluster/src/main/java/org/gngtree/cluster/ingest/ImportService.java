@@ -14,8 +14,10 @@ import org.gngtree.api.ImportSession;
 import org.gngtree.api.OpenImport;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.ClientRequest;
+import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.ImportCommands;
+import org.gngtree.cluster.catalog.InputFile;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.Refusal;
@@ -78,7 +80,8 @@ public final class ImportService {
                         command.files().allowsDuplicates(),
                         schema.columnNames(),
                         schema.normalized(),
-                        command.options().resumable()),
+                        command.options().resumable(),
+                        Objects.requireNonNullElse(request.lastRenamedFileId(), 0L)),
                 command);
         // A key of catalog format 4 or older has no digest of these parameters.
         if (opened.state() == Import.State.OPEN && !opened.options().schema().equals(schema)) {
@@ -99,7 +102,26 @@ public final class ImportService {
                 opened.state() == Import.State.OPEN,
                 opened.state() == Import.State.COMMITTED,
                 List.copyOf(opened.chunks().keySet()),
-                listChunkEndpoints(opened.id()));
+                listChunkEndpoints(opened.id()),
+                listUnacknowledgedImports(opened));
+    }
+
+    /** A closed import has no fingerprints, so its list is empty. */
+    private List<ImportSession.UnacknowledgedImport> listUnacknowledgedImports(Import opened) {
+        Catalog catalog = catalogClient.getCatalog();
+        Dataset dataset = catalog.datasets().get(opened.dataset());
+        if (dataset == null || opened.files().fingerprints().isEmpty()) {
+            return List.of();
+        }
+        return dataset.input().findImports(opened.files().fingerprints().values()).entrySet().stream()
+                .filter(entry -> {
+                    Import earlier = catalog.imports().get(entry.getKey());
+                    return earlier != null && earlier.id() != opened.id() && earlier.state() == Import.State.COMMITTED;
+                })
+                .map(entry -> new ImportSession.UnacknowledgedImport(
+                        entry.getKey(),
+                        entry.getValue().stream().map(InputFile::toStatus).toList()))
+                .toList();
     }
 
     /** Returns the open imports. The read barrier keeps a deposed leader from answering. */
@@ -224,6 +246,9 @@ public final class ImportService {
                     1,
                     MAX_FINGERPRINT_LENGTH);
         });
-        return new Import.SourceFiles(new TreeMap<>(fingerprints), Boolean.TRUE.equals(request.allowDuplicates()));
+        return new Import.SourceFiles(
+                new TreeMap<>(fingerprints),
+                Boolean.TRUE.equals(request.allowDuplicates()),
+                request.lastRenamedFileId());
     }
 }
