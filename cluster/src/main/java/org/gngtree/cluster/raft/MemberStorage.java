@@ -57,12 +57,14 @@ final class MemberStorage {
         List<AppliedRange> appliedRanges = AppliedHistory.readRanges(
                 layout.getAppliedHistoryFile(),
                 Epochs.getEpoch(scan.getPosition().term()));
-        // A member applies only entries that it has fsynced. An earlier repair must keep its backup.
-        boolean lacksAppliedEntry = !Files.exists(layout.getDamageMarkerFile())
-                && appliedRanges.stream()
-                        .anyMatch(
-                                range -> range.lastIndex() > scan.getPosition().index());
-        if (scan.damaged() || lacksAppliedEntry) {
+        // A member applies only entries that it has fsynced, which also covers a log without a flush marker.
+        long flushedIndex = appliedRanges.stream()
+                .mapToLong(AppliedRange::lastIndex)
+                .reduce(FlushMarker.readIndex(layout.getFlushMarkerFile()), Math::max);
+        // An earlier repair must keep its backup.
+        boolean lacksFlushedEntry = !Files.exists(layout.getDamageMarkerFile())
+                && flushedIndex > scan.getPosition().index();
+        if (scan.damaged() || lacksFlushedEntry) {
             if (!allowLoss && voters.size() <= 1 && options.members().size() == 1) {
                 throw new CorruptDataException(
                         "the Raft log in %s is damaged after position (%s) and the group has no other member; restore the directory, or force a recovery to drop the damaged entries"
@@ -94,6 +96,7 @@ final class MemberStorage {
             storage.storeEpochs(KnownEpochs.inferFromLog(Epochs.getEpoch(term), scan.findLastLeaderEpoch()));
         }
         storage.retainFiles(scan);
+        FlushMarker.writeFile(layout.getFlushMarkerFile(), scan.getPosition().index());
         return storage;
     }
 
@@ -158,6 +161,7 @@ final class MemberStorage {
     void discardLog() throws IOException {
         copyToBackup(layout);
         Files.deleteIfExists(layout.getAppliedHistoryFile());
+        FlushMarker.writeFile(layout.getFlushMarkerFile(), LogPosition.EMPTY.index());
         DurableFiles.syncPath(options.directory());
         retainFiles(new StorageScan(null, List.of(), false));
         state = new MemberState(

@@ -67,6 +67,7 @@ final class RatisMember implements Closeable {
     private final DirectorySynchronizer synchronizer;
     private final StorageLayout layout;
     private final AppliedHistory history;
+    private final FlushMarker flushMarker;
     private final MessageGate gate;
     private final StateMachineAdapter adapter;
     private final ClientId clientId = ClientId.randomId();
@@ -96,6 +97,7 @@ final class RatisMember implements Closeable {
         damaged = Files.exists(layout.getDamageMarkerFile());
         bootstrapping = Files.exists(layout.getBootstrapMarkerFile());
         history = new AppliedHistory(layout.getAppliedHistoryFile(), Epochs.getEpoch(poll.getMaxTerm()));
+        flushMarker = new FlushMarker(layout.getFlushMarkerFile());
         synchronizer = new DirectorySynchronizer(layout);
         groupId = RaftGroupId.valueOf(options.clusterId());
         gate = new MessageGate(
@@ -105,7 +107,7 @@ final class RatisMember implements Closeable {
                 history,
                 synchronizer,
                 failureHandler);
-        adapter = new StateMachineAdapter(stateMachine, layout, history, synchronizer, gate);
+        adapter = new StateMachineAdapter(stateMachine, layout, history, flushMarker, synchronizer, gate);
         Parameters parameters = new Parameters();
         parameters.put(
                 GatedRpcType.FACTORY_PARAMETER,
@@ -287,6 +289,7 @@ final class RatisMember implements Closeable {
         submitter.shutdown();
         try (synchronizer;
                 history;
+                flushMarker;
                 adapter) {
             server.close();
         }

@@ -110,7 +110,8 @@ final class RatisSettings {
                 properties, List.of(options.directory().toAbsolutePath().toFile()));
         RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
         RaftServerConfigKeys.Log.setAsyncFlushEnabled(properties, false);
-        RaftServerConfigKeys.Log.StateMachineData.setSync(properties, true);
+        // Ratis then awaits the state machine's flush after that of the log, as the FlushMarker requires.
+        RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
         // Commit index entries would double the fsyncs. Without them, entries are applied once a leader exists.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         // The purge unit is a segment, and every start reads all of them.

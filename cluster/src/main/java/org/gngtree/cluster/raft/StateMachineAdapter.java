@@ -1,5 +1,7 @@
 package org.gngtree.cluster.raft;
 
+import org.apache.ratis.util.function.CheckedRunnable;
+import java.util.concurrent.ExecutionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -40,6 +42,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final ReplicatedLog.StateMachine stateMachine;
     private final StorageLayout layout;
     private final AppliedHistory history;
+    private final FlushMarker flushMarker;
     private final DirectorySynchronizer synchronizer;
     private final MessageGate gate;
     private final StateMachineStorage storage = new SnapshotStorage();
@@ -54,11 +57,13 @@ final class StateMachineAdapter extends BaseStateMachine {
             ReplicatedLog.StateMachine stateMachine,
             StorageLayout layout,
             AppliedHistory history,
+            FlushMarker flushMarker,
             DirectorySynchronizer synchronizer,
             MessageGate gate) {
         this.stateMachine = stateMachine;
         this.layout = layout;
         this.history = history;
+        this.flushMarker = flushMarker;
         this.synchronizer = synchronizer;
         this.gate = gate;
         this.snapshotWriter = new SnapshotWriter(layout.getSnapshotDirectory(), gate::reportFailure);
@@ -188,14 +193,26 @@ final class StateMachineAdapter extends BaseStateMachine {
         installingSnapshot = false;
     }
 
-    /** Ratis calls this method before each log flush, and acknowledges entries only after both have succeeded. */
+    /** Ratis calls this method before each log flush, awaits the result after it, and only then acknowledges entries. */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
         try {
             synchronizer.syncChangedSegments();
-            return CompletableFuture.completedFuture(null);
+            return new DeferredAction(() -> flushMarker.recordFlush(logIndex));
         } catch (IOException exception) {
             return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    /** Ratis calls this method when it queues a truncation, and awaits the result after that has changed the files. */
+    @Override
+    public CompletableFuture<Void> truncate(long logIndex) {
+        try {
+            flushMarker.beginTruncation(logIndex);
+            return new DeferredAction(flushMarker::endTruncation);
+        } catch (IOException exception) {
+            gate.reportFailure(exception);
+            throw new UncheckedIOException(exception);
         }
     }
 
@@ -227,6 +244,26 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private static SnapshotInfo describeSnapshot(Path file, LogPosition position) {
         return new SingleFileSnapshotInfo(new FileInfo(file, null), position.term(), position.index());
+    }
+
+    /** Runs its action when it is awaited, which is the only callback that Ratis makes after a change of the log. */
+    private static final class DeferredAction extends CompletableFuture<Void> {
+        private final CheckedRunnable<IOException> action;
+
+        DeferredAction(CheckedRunnable<IOException> action) {
+            this.action = action;
+        }
+
+        @Override
+        public Void get() throws InterruptedException, ExecutionException {
+            try {
+                action.run();
+                complete(null);
+            } catch (IOException exception) {
+                completeExceptionally(exception);
+            }
+            return super.get();
+        }
     }
 
     /** The adapter creates and deletes the files itself, so only the lookup has an effect. */

@@ -35,6 +35,11 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("applied-history");
     }
 
+    /** Holds the {@link FlushMarker}. */
+    Path getFlushMarkerFile() {
+        return groupDirectory.resolveSibling("flushed-index");
+    }
+
     /** Exists from the detection of lost entries until the member has caught up. */
     Path getDamageMarkerFile() {
         return groupDirectory.resolveSibling("damaged");

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the files that Ratis wrote for a group of one, where no other member can hide a wrong repair. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -98,11 +97,23 @@ class MemberStorageTest {
 
     /** The power loss also drops the record of the applied entries, which is fsynced once a second. */
     @Test
-    @ExpectedToFail("K67: zeros in place of entries from the last second before a power loss pass for a torn write")
     void zerosInPlaceOfUnrecordedEntriesAreDamage() throws IOException {
         Files.delete(layout.getAppliedHistoryFile());
 
         zerosInPlaceOfAppliedEntriesAreDamage(4096);
+    }
+
+    @Test
+    void zerosInPlaceOfTheLastAcknowledgedEntryAreDamage() throws IOException {
+        Files.delete(layout.getAppliedHistoryFile());
+        SegmentFile segment =
+                SegmentFile.readDirectory(layout.getLogDirectory()).getLast();
+        byte[] bytes = segment.validBytes();
+        Arrays.fill(bytes, bytes.length - 100, bytes.length, (byte) 0);
+        Files.write(segment.file(), bytes);
+
+        assertThatThrownBy(() -> MemberStorage.openStorage(group.createOptions(0), false))
+                .hasMessageContaining("is damaged");
     }
 
     /**
