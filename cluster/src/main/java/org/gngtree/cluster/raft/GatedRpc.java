@@ -74,7 +74,7 @@ final class GatedRpc implements RaftServerRpc {
 
     /** Called after the request is composed, so that an outdated stamp covers only what a poll has reported. */
     RaftRpcRequestProto stampHeader(RaftRpcRequestProto header) {
-        return new SenderStamp(Release.NUMBER, generations.getGenerations()).addToHeader(header);
+        return new SenderStamp(Release.NUMBER, generations.getClaims()).addToHeader(header);
     }
 
     /** Connects to a member that has restarted or become reachable, possibly at a new address. */

@@ -3,73 +3,122 @@ package org.gngtree.cluster.raft;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Collectors;
-import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 
 /**
- * The highest known generation of each coordinator's name, which tells a replacement from the process that it replaced.
- * Polls spread the generations, and a member stores them before it replies. Thread-safe.
+ * The highest known {@link NameClaim} of each coordinator's name, which tells a replacement from the process that it
+ * replaced. Polls spread the claims, and a member stores them before it replies. Thread-safe.
  */
 final class MemberGenerations {
     private final Member localMember;
+    private final UUID incarnation = UUID.randomUUID();
     private final RecordFile<Contents> file;
-    private volatile Map<String, Long> otherGenerations;
+
+    /** The entry for the local name is the last claim that was made with this disk. */
+    private volatile Map<String, NameClaim> claims;
+    /** Lags {@link #claims} during a write, so that a slow disk does not delay the stamps of a leader. */
+    private Map<String, NameClaim> storedClaims;
+    /** The highest claim to the local name that this process knows. */
+    private NameClaim latestLocalClaim;
 
     MemberGenerations(RatisOptions options) throws IOException {
         localMember = options.getLocalMember();
         file = new RecordFile<>(StorageLayout.fromOptions(options).getGenerationFile(), Contents.class);
-        otherGenerations = file.readValue().map(Contents::generations).orElse(Map.of());
-        mergeGenerations(options.members().stream().collect(Collectors.toMap(Member::name, Member::generation)));
+        storedClaims = file.readValue().map(Contents::claims).orElse(Map.of());
+        latestLocalClaim = Optional.ofNullable(storedClaims.get(localMember.name()))
+                .filter(claim -> claim.generation() == localMember.generation())
+                .orElse(NameClaim.fromOptions(localMember));
+        claims = withLocalClaim(storedClaims, latestLocalClaim);
+        mergeClaims(
+                options.members().stream().collect(Collectors.toMap(Member::name, NameClaim::fromOptions)),
+                LogPosition.EMPTY);
     }
 
-    /** The entry for the local name is always the generation of this process. */
-    Map<String, Long> getGenerations() {
-        Map<String, Long> generations = new HashMap<>(otherGenerations);
-        generations.put(localMember.name(), localMember.generation());
-        return generations;
+    UUID getIncarnation() {
+        return incarnation;
     }
 
-    boolean isReplaced(Member member) {
-        return member.generation() < otherGenerations.getOrDefault(member.name(), 0L);
+    Map<String, NameClaim> getClaims() {
+        return claims;
     }
 
-    /** Durably adopts the higher ones of {@code generations}, or throws if they show that this process is replaced. */
-    synchronized void mergeGenerations(Map<String, Long> generations) throws IOException {
-        checkNotReplaced(generations);
-        Map<String, Long> merged = new HashMap<>(otherGenerations);
-        generations.forEach((name, generation) -> {
-            if (!name.equals(localMember.name()) && generation > merged.getOrDefault(name, 0L)) {
-                merged.put(name, generation);
-            }
-        });
-        if (!merged.equals(otherGenerations)) {
-            file.writeValue(new Contents(merged));
-            otherGenerations = merged;
-        }
+    boolean hasClaimedName() {
+        return getLocalClaim().incarnation().equals(incarnation);
+    }
+
+    /** The time also exceeds the claims that no reply has reported, as before the first start of a forced recovery. */
+    synchronized void claimName() throws IOException {
+        latestLocalClaim = new NameClaim(
+                localMember.generation(),
+                Math.max(latestLocalClaim.sequence() + 1, System.currentTimeMillis()),
+                incarnation,
+                localMember.transportAddress());
+        // A claim that others know but this disk lacks could, at the next address, count as that of a replacement.
+        storeClaims(withLocalClaim(claims, latestLocalClaim));
+        claims = storedClaims;
+    }
+
+    boolean isSenderReplaced(PeerMessage message) {
+        String name = message.sender().name();
+        return NameClaim.getClaim(message.claims(), name)
+                .isReplacedBy(
+                        NameClaim.getClaim(claims, name),
+                        message.sender(),
+                        message.incarnation(),
+                        message.state().position());
     }
 
     /**
-     * Throws unless a sender that knows {@code senderGenerations} knows of every replacement that this member does. Any
-     * other sender is replaced itself, or may count the vote or the acknowledgement of a replaced process.
+     * Durably adopts the higher ones of {@code peerClaims}, or throws if they show that this process, whose log ends at
+     * {@code position}, is replaced.
      */
-    void checkSender(Map<String, Long> senderGenerations) throws IOException {
-        checkNotReplaced(senderGenerations);
-        for (Map.Entry<String, Long> entry : getGenerations().entrySet()) {
-            if (senderGenerations.getOrDefault(entry.getKey(), 0L) < entry.getValue()) {
-                throw new IOException(
-                        "the sender does not know generation %d of %s".formatted(entry.getValue(), entry.getKey()));
+    synchronized void mergeClaims(Map<String, NameClaim> peerClaims, LogPosition position) throws IOException {
+        NameClaim latest = NameClaim.max(latestLocalClaim, NameClaim.getClaim(peerClaims, localMember.name()));
+        if (getLocalClaim().isReplacedBy(latest, localMember, incarnation, position)) {
+            throw new IOException(getLocalClaim().describeReplacement(localMember.name(), latest));
+        }
+        latestLocalClaim = latest;
+        Map<String, NameClaim> merged = new HashMap<>(claims);
+        peerClaims.forEach((name, claim) -> merged.merge(name, claim, NameClaim::max));
+        claims = withLocalClaim(merged, getLocalClaim());
+        storeClaims(claims);
+    }
+
+    /**
+     * Throws unless a sender that knows {@code senderClaims} knows of every claim that this member does. Any other
+     * sender is replaced itself, or may count the vote or the acknowledgement of a replaced process.
+     */
+    void checkSender(Map<String, NameClaim> senderClaims) throws IOException {
+        NameClaim latest = NameClaim.getClaim(senderClaims, localMember.name());
+        if (getLocalClaim().isBefore(latest)) {
+            throw new IOException(getLocalClaim().describeReplacement(localMember.name(), latest));
+        }
+        for (Map.Entry<String, NameClaim> entry : claims.entrySet()) {
+            if (NameClaim.getClaim(senderClaims, entry.getKey()).isBefore(entry.getValue())) {
+                throw new IOException("the sender does not know the latest process of " + entry.getKey());
             }
         }
     }
 
-    private void checkNotReplaced(Map<String, Long> generations) throws IOException {
-        long generation = generations.getOrDefault(localMember.name(), 0L);
-        if (generation > localMember.generation()) {
-            throw new IOException(
-                    NodeDescriptor.describeReplacement(localMember.name(), localMember.generation(), generation));
+    private NameClaim getLocalClaim() {
+        return NameClaim.getClaim(claims, localMember.name());
+    }
+
+    private Map<String, NameClaim> withLocalClaim(Map<String, NameClaim> baseClaims, NameClaim claim) {
+        Map<String, NameClaim> changed = new HashMap<>(baseClaims);
+        changed.put(localMember.name(), claim);
+        return Map.copyOf(changed);
+    }
+
+    private void storeClaims(Map<String, NameClaim> newClaims) throws IOException {
+        if (!newClaims.equals(storedClaims)) {
+            file.writeValue(new Contents(newClaims));
+            storedClaims = newClaims;
         }
     }
 
-    private record Contents(Map<String, Long> generations) {}
+    private record Contents(Map<String, NameClaim> claims) {}
 }

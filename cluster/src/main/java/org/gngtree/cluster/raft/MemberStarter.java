@@ -55,7 +55,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
         }
         long reportNanos = System.nanoTime();
         do {
-            PollResult poll = fenceMissingVoters(poller.pollMembers(0));
+            PollResult poll = fenceMissingVoters(claimName(poller.pollMembers(0)));
             if (poll.isSufficient()) {
                 return poll;
             }
@@ -83,6 +83,18 @@ final class MemberStarter implements PeerPoller.LocalMember {
                 gate.lowerVoteFloor(poll.getBestState().position());
             }
         }
+    }
+
+    /**
+     * A sufficient poll has shown whether this process is replaced, and which claim it must exceed. Only the states of
+     * members that know the new claim include all that they did for an earlier process, so the poll is repeated.
+     */
+    private PollResult claimName(PollResult poll) throws IOException {
+        if (!poll.isSufficient() || generations.hasClaimedName()) {
+            return poll;
+        }
+        generations.claimName();
+        return poller.pollMembers(0);
     }
 
     private PollResult fenceMissingVoters(PollResult poll) throws IOException {

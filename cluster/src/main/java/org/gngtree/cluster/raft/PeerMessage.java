@@ -11,7 +11,7 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  *
  * @param incarnation identifies the sender's process
  * @param started whether the sender's Raft port is open
- * @param generations the sender's {@link MemberGenerations}
+ * @param claims the sender's {@link MemberGenerations}
  * @param configuredNames the coordinators in the sender's options
  * @param termWriteMillis the time that the sender needed, at its start, to store a term durably
  * @param minTerm in a request, the term that the receiver must durably reach before it replies
@@ -23,7 +23,7 @@ record PeerMessage(
         UUID incarnation,
         boolean started,
         MemberState state,
-        Map<String, Long> generations,
+        Map<String, NameClaim> claims,
         List<String> configuredNames,
         long termWriteMillis,
         long minTerm) {

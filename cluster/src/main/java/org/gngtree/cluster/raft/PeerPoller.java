@@ -30,7 +30,6 @@ final class PeerPoller {
     private final LocalMember localMember;
     private final MemberGenerations generations;
     private final long termWriteMillis;
-    private final UUID incarnation = UUID.randomUUID();
     private final Map<String, Member> members = new ConcurrentHashMap<>();
     /** The incarnations of the started members that replied to the latest poll. */
     private final Map<String, UUID> connectedIncarnations = new ConcurrentHashMap<>();
@@ -88,7 +87,7 @@ final class PeerPoller {
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
         // One reply can show that the sender of another is replaced.
-        replies.values().removeIf(reply -> generations.isReplaced(reply.sender()));
+        replies.values().removeIf(reply -> generations.isSenderReplaced(reply));
         latestReplies = replies;
         Map<String, MemberState> states = new HashMap<>(Map.of(options.name(), localMember.getState()));
         replies.forEach((name, reply) -> states.put(name, reply.state()));
@@ -101,7 +100,7 @@ final class PeerPoller {
             throw new IOException("received a poll from another coordinator named " + options.name());
         }
         observeSender(request);
-        if (!generations.isReplaced(request.sender()) && localMember.getState().term() < request.minTerm()) {
+        if (!generations.isSenderReplaced(request) && localMember.getState().term() < request.minTerm()) {
             localMember.raiseTerm(request.minTerm());
         }
         return createMessage(0);
@@ -120,12 +119,12 @@ final class PeerPoller {
     /** A replaced sender is ignored, but gets a reply, from which it learns that it must end. */
     private void observeSender(PeerMessage message) {
         try {
-            generations.mergeGenerations(message.generations());
+            generations.mergeClaims(message.claims(), localMember.getState().position());
         } catch (IOException exception) {
             localMember.reportFailure(exception);
             throw new UncheckedIOException(exception);
         }
-        if (generations.isReplaced(message.sender())) {
+        if (generations.isSenderReplaced(message)) {
             return;
         }
         String name = message.sender().name();
@@ -140,10 +139,10 @@ final class PeerPoller {
                         PeerMessage.FORMAT_VERSION,
                         options.clusterId(),
                         options.getLocalMember(),
-                        incarnation,
+                        generations.getIncarnation(),
                         localMember.isStarted(),
                         localMember.getState(),
-                        generations.getGenerations(),
+                        generations.getClaims(),
                         options.getMemberNames(),
                         termWriteMillis,
                         minTerm)

@@ -13,9 +13,9 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  * Identifies the process that sent a Raft request, whose header has only a name. It travels as CBOR in a protobuf field
  * that Ratis does not define.
  *
- * @param generations the sender's {@link MemberGenerations} after it composed the request
+ * @param claims the sender's {@link MemberGenerations} after it composed the request
  */
-record SenderStamp(String release, Map<String, Long> generations) {
+record SenderStamp(String release, Map<String, NameClaim> claims) {
     private static final int FIELD_NUMBER = 1000;
     private static final CBORMapper MAPPER = new CBORMapper();
 
@@ -29,7 +29,7 @@ record SenderStamp(String release, Map<String, Long> generations) {
             throw new IOException("%s runs a release that is incompatible with %s"
                     .formatted(header.getRequestorId().toStringUtf8(), Release.NUMBER));
         }
-        generations.checkSender(stamp.generations);
+        generations.checkSender(stamp.claims);
     }
 
     RaftRpcRequestProto addToHeader(RaftRpcRequestProto header) {

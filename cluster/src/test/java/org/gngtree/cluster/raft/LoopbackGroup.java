@@ -1,5 +1,6 @@
 package org.gngtree.cluster.raft;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
@@ -117,10 +118,19 @@ final class LoopbackGroup implements Closeable {
      * returns its index. Only the new member has the changed options.
      */
     int addReplacement(int index) {
+        return addProcess(index, members.get(index).generation() + 1);
+    }
+
+    /** Like {@link #addReplacement}, but with an equal generation, as after an edit of the address by hand. */
+    int addDuplicate(int index) {
+        return addProcess(index, members.get(index).generation());
+    }
+
+    private int addProcess(int index, long generation) {
         int replacementIndex = members.size();
         int[] otherIndexes = listOthers(index);
         IntStream.of(listIndexes()).forEach(other -> configureMembers(other, listIndexes()));
-        members.add(createMember(index, members.get(index).generation() + 1));
+        members.add(createMember(index, generation));
         configureMembers(
                 replacementIndex,
                 IntStream.concat(IntStream.of(otherIndexes), IntStream.of(replacementIndex))
@@ -289,7 +299,12 @@ final class LoopbackGroup implements Closeable {
     }
 
     void restoreDisk(int index) throws IOException {
-        copyTree(root.resolve("copy-" + index), getDirectory(index));
+        restoreDisk(index, index);
+    }
+
+    /** Gives member {@code index} the saved disk of member {@code savedIndex}. */
+    void restoreDisk(int index, int savedIndex) throws IOException {
+        copyTree(root.resolve("copy-" + savedIndex), getDirectory(index));
     }
 
     /** Returns the running leader with the highest term. */
@@ -451,7 +466,7 @@ final class LoopbackGroup implements Closeable {
                         message.incarnation(),
                         message.started(),
                         message.state(),
-                        message.generations(),
+                        message.claims(),
                         message.configuredNames(),
                         message.termWriteMillis(),
                         message.minTerm())
@@ -461,9 +476,10 @@ final class LoopbackGroup implements Closeable {
     /** Returns {@code member} with the Raft address under which {@code source} reaches it. */
     private Member routeMember(int source, Member member) {
         int destination = IntStream.of(listIndexes())
-                .filter(index -> members.get(index).name().equals(member.name())
-                        && members.get(index).generation() == member.generation())
-                .findFirst()
+                .filter(index -> members.get(index).name().equals(member.name()))
+                .boxed()
+                .max(Comparator.comparing(
+                        index -> members.get(index).transportAddress().equals(member.transportAddress())))
                 .orElseThrow();
         if (destination == source) {
             return member;

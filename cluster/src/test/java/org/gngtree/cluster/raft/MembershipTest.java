@@ -1,5 +1,6 @@
 package org.gngtree.cluster.raft;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +13,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the operator's procedures: replacing, removing and adding coordinators, and the forced recovery. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -117,16 +117,71 @@ class MembershipTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            "K38: after an edit by hand, or a replacement by 0.3.0 (K121), the process at the old address is accepted")
-    void processAtFormerAddressCountsAsReplaced() throws IOException {
+    /** The options of the others keep the former address. Release 0.3.0 stored no claims. */
+    @ParameterizedTest(name = "replaced before an upgrade: {0}")
+    @ValueSource(booleans = {false, true})
+    void processAtFormerAddressCountsAsReplaced(boolean isUpgraded) throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
-            RatisOptions.Member former = group.createOptions(1).getLocalMember();
-            group.changeAddresses(1);
+            group.startGroup(10);
+            group.stopMembers(0);
+            int replacement = group.addDuplicate(0);
+            group.startMembers(replacement);
+            group.awaitConvergence();
+            group.stopMembers(1, 2, replacement);
+            for (int index : isUpgraded ? group.listIndexes() : new int[0]) {
+                Files.deleteIfExists(group.getLayout(index).getGenerationFile());
+            }
+            group.startMembers(1, 2, replacement);
+            group.awaitConvergence();
 
-            assertThat(new MemberGenerations(group.createOptions(0)).isReplaced(former))
-                    .isTrue();
+            group.startMembers(0);
+
+            LoopbackGroup.waitUntil(
+                    "member 0 stops or votes",
+                    () -> group.hasFailed(0) || group.getLog(0).isVoting());
+            assertThat(group.hasFailed(0)).isTrue();
+            group.stopMembers(0);
+            group.awaitConvergence();
+        }
+    }
+
+    /** The clone has an outdated copy of the disk. No poll tells the original, whose Raft port stays connected. */
+    @Test
+    void originalThatKeepsRunningBesideItsCloneIsNoPartOfQuorum() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int original = group.startGroup(10);
+            int[] others = group.listOthers(original);
+            group.saveDisk(original);
+            group.commitCommands(10);
+            int clone = group.addDuplicate(original);
+            group.restoreDisk(clone, original);
+            group.blockPolls(original);
+            group.startMembers(clone);
+            LoopbackGroup.waitUntil("the clone votes", group.getLog(clone)::isVoting);
+
+            group.stopMembers(clone, others[0]);
+
+            LoopbackGroup.waitUntil("no leader exists", () -> group.findLeader().isEmpty());
+            group.assertNoLeader();
+        }
+    }
+
+    /** The copy predates a restart, so the others know a later claim than it holds. */
+    @Test
+    void oldCopyOfDiskJoinsAtNewAddresses() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(0);
+            group.saveDisk(0);
+            group.startMembers(0);
+            group.awaitConvergence();
+            group.stopMembers(0);
+
+            group.restoreDisk(0);
+            group.changeAddresses(0);
+            group.startMembers(0);
+
+            group.awaitConvergence();
         }
     }
 

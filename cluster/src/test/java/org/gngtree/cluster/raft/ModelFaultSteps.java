@@ -32,6 +32,9 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         if (scenario.allowsEvent(state, Event.REPLACEMENT) && isDiskFaultTolerated(index)) {
             replaceMember(index);
         }
+        if (scenario.allowsEvent(state, Event.DUPLICATION) && isDiskFaultTolerated(index)) {
+            duplicateMember(index);
+        }
     }
 
     private void forceRecovery(int index, int configurationIndex) {
@@ -51,13 +54,29 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
 
     /** The old process keeps running, and a new one starts under its name with an empty disk. */
     private void replaceMember(int index) {
-        ModelState next = state.beginStep(Event.REPLACEMENT, index);
+        ModelState next = addProcess(Event.REPLACEMENT, index, ModelLog.EMPTY);
+        next.members[index].ownClaim = 1;
+        next.members[index].knownClaim = 1;
+        successors.accept(next);
+    }
+
+    /** Like {@link #replaceMember}, but the generation is equal, and the disk may be any copy of the old one. */
+    private void duplicateMember(int index) {
+        ModelLog log = state.members[index].log;
+        for (int size = 0; size <= log.getSize(); size++) {
+            ModelState next = addProcess(Event.DUPLICATION, index, log.getPrefix(size));
+            next.members[index].needsClaim = true;
+            successors.accept(next);
+        }
+    }
+
+    private ModelState addProcess(Event event, int index, ModelLog log) {
+        ModelState next = state.beginStep(event, index);
         next.members = Arrays.copyOf(next.members, state.nameCount + 1);
         next.members[state.nameCount] = state.members[index];
         next.replacedName = 1 << index;
-        replaceDisk(next.editMember(index), ModelLog.EMPTY, false);
-        next.members[index].knowsReplacement = true;
-        successors.accept(next);
+        replaceDisk(next.editMember(index), log, false);
+        return next;
     }
 
     private void restoreConfiguration(int index) {
@@ -87,6 +106,7 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
             restarted.log = member.log.getPrefix(size);
             restarted.hasBootstrapMarker |= size == 0 && member.role == Role.LEADER;
             restarted.restartProcess();
+            restarted.needsClaim = state.isNameShared(index) && state.getEventCount(Event.DUPLICATION) > 0;
             successors.accept(next);
         }
     }

@@ -22,7 +22,13 @@ final class ModelMember implements Cloneable {
     /** Whether cluster.json lists only this member. */
     boolean hasOldConfiguration;
 
-    boolean knowsReplacement;
+    /** The rank of the highest known {@link NameClaim} to the name that has two processes. */
+    int knownClaim;
+    /** The rank of this process's claim to that name. */
+    int ownClaim;
+    /** Whether this process has that name, and has not claimed it since its start. */
+    boolean needsClaim;
+
     KnownEpochs knownEpochs = KnownEpochs.NONE;
 
     Role role = Role.POLLING;
@@ -121,7 +127,9 @@ final class ModelMember implements Cloneable {
                         | (damaged ? 4 : 0)
                         | (hasPermit ? 2 : 0)
                         | (stale ? 1 : 0)))
-                .append((char) ((hasOldConfiguration ? 2 : 0) | (knowsReplacement ? 1 : 0)))
+                .append((char) ((hasOldConfiguration ? 2 : 0) | (needsClaim ? 1 : 0)))
+                .append((char) knownClaim)
+                .append((char) ownClaim)
                 .append((char) encodeKnownEpochs())
                 .append((char) appliedCount)
                 .append((char) commitCount)

@@ -29,10 +29,8 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
 
     /** The counterpart of {@link MemberGenerations#checkSender}. A replaced process that learns of it has stopped. */
     private boolean canSend(int sender, int receiver) {
-        boolean isSenderInformed = state.members[sender].knowsReplacement;
-        boolean isAccepted = receiver == state.nameCount
-                ? !isSenderInformed
-                : isSenderInformed || !state.members[receiver].knowsReplacement;
+        int claim = state.members[sender].knownClaim;
+        boolean isAccepted = claim >= state.members[receiver].knownClaim && !state.isReplaced(receiver, claim);
         return state.getNameIndex(sender) != state.getNameIndex(receiver) && (isAccepted || !rules.checksGenerations());
     }
 

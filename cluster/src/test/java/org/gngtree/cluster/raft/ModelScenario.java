@@ -9,7 +9,7 @@ import org.gngtree.cluster.raft.ModelState.Event;
  * The initial state and the bounds of one exploration.
  *
  * @param initialVoterCount the members that are configured and have a leader at first; 0 for a new group of all members
- * @param eventLimits the maximum count of each {@link Event}, by ordinal, or 0 if absent; at most 2 forced recoveries and 1 replacement
+ * @param eventLimits the maximum count of each {@link Event}, by ordinal, or 0 if absent; at most 2 forced recoveries and 1 replacement or duplication
  */
 record ModelScenario(int memberCount, int initialVoterCount, DiskFaults diskFaults, List<Integer> eventLimits) {
     /** Parses the components in their order, separated by spaces. */

@@ -67,6 +67,16 @@ final class ModelState {
         return index < nameCount ? index : Integer.numberOfTrailingZeros(replacedName);
     }
 
+    /** Returns whether another process has the name of the process {@code index}. */
+    boolean isNameShared(int index) {
+        return 1 << getNameIndex(index) == replacedName;
+    }
+
+    /** Returns whether a claim of rank {@code claim} stops the process {@code index}. */
+    boolean isReplaced(int index, int claim) {
+        return isNameShared(index) && !members[index].needsClaim && members[index].ownClaim < claim;
+    }
+
     int getEventCount(Event event) {
         return eventCounts[event.ordinal()];
     }
@@ -121,7 +131,8 @@ final class ModelState {
         DISK_FAULT,
         MEMBERSHIP_CHANGE,
         FORCED_RECOVERY,
-        REPLACEMENT
+        REPLACEMENT,
+        DUPLICATION
     }
 
     private record Step(

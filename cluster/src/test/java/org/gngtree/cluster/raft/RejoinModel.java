@@ -80,8 +80,11 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         int[] peers = IntStream.range(0, state.members.length)
                 .filter(peer -> (processes >> peer & 1) != 0)
                 .toArray();
-        boolean learnsReplacement = IntStream.of(peers).anyMatch(peer -> state.members[peer].knowsReplacement);
-        if (learnsReplacement && processes >> state.nameCount != 0 && rules.checksGenerations()) {
+        int latestClaim = IntStream.of(peers)
+                .map(peer -> state.members[peer].knownClaim)
+                .max()
+                .orElseThrow();
+        if (rules.checksGenerations() && IntStream.of(peers).anyMatch(peer -> state.isReplaced(peer, latestClaim))) {
             return;
         }
         ModelState next = state.beginStep(state.members[index].isStarted() ? "REPEAT_POLL" : "POLL", index);
@@ -91,7 +94,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         for (int peer : peers) {
             ModelMember replier = peer == index ? member : next.editMember(peer);
             replier.raiseTerm(minTerm);
-            replier.knowsReplacement |= state.members[index].knowsReplacement;
+            replier.knownClaim = Math.max(replier.knownClaim, state.members[index].knownClaim);
             if (peer == index || replier.term >= minTerm) {
                 MemberState reply = replier.toMemberState();
                 replies.put(Integer.toString(state.getNameIndex(peer)), reply);
@@ -99,7 +102,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
                         member.knownEpochs.withEpoch(Epochs.getEpoch(reply.term()), reply.supersededEpochs());
             }
         }
-        member.knowsReplacement |= learnsReplacement;
+        member.knownClaim = latestClaim;
         member.fenceTerm = 0;
         List<String> configuredNames =
                 ModelMember.listNames(member.hasOldConfiguration ? 1 << index : state.configuredMembers);
@@ -115,7 +118,8 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         if (scenario.diskFaults() == DiskFaults.OLD_CONFIGURATION) {
             return !state.members[index].hasOldConfiguration;
         }
-        return state.getEventCount(Event.DISK_FAULT) + state.getEventCount(Event.REPLACEMENT) == 0
+        return state.getEventCount(Event.DISK_FAULT) == 0
+                && state.replacedName == 0
                 && state.getEventCount(Event.FORCED_RECOVERY) < 2
                 && (!poll.getBestState().hasUnusedRecovery()
                         || poll.getBestState().voters().contains(poll.localName()));
@@ -135,6 +139,11 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             }
             return;
         }
+        if (member.needsClaim && rules.claimsNames()) {
+            claimName(next, index);
+            successors.accept(next);
+            return;
+        }
         long fenceTerm = fenced ? 0 : rules.getFenceTerm(poll, member.isStarted());
         if (fenceTerm == 0) {
             long logEpoch = Epochs.getEpoch(member.log.getLastEntry().term());
@@ -151,6 +160,14 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             fencing.members[index].fenceTerm = fenceTerm;
             successors.accept(fencing);
         }
+    }
+
+    /** The parity stands for the incarnation, which orders concurrent claims. Any process may take the name over. */
+    private static void claimName(ModelState next, int index) {
+        ModelMember member = next.members[index];
+        member.ownClaim = (member.knownClaim / 2 + 1) * 2 + index / next.nameCount;
+        member.knownClaim = member.ownClaim;
+        member.needsClaim = false;
     }
 
     private void adoptPoll(ModelMember member, String name, PollResult poll) {

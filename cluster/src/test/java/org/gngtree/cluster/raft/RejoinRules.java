@@ -9,6 +9,13 @@ import java.util.Set;
 enum RejoinRules {
     /** Calls the production code. */
     CURRENT,
+    /** Only the generation in cluster.json tells two processes with one name apart. */
+    WITHOUT_CLAIMS {
+        @Override
+        boolean claimsNames() {
+            return false;
+        }
+    },
     /** Release 0.3.0 let the higher epoch win, stopped both sides of every conflict, and knew a voter only by its name. */
     RELEASE_0_3_0 {
         @Override
@@ -64,6 +71,10 @@ enum RejoinRules {
     }
 
     boolean checksGenerations() {
+        return true;
+    }
+
+    boolean claimsNames() {
         return true;
     }
 

@@ -1,0 +1,62 @@
+package org.gngtree.cluster.raft;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.UUID;
+import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.raft.RatisOptions.Member;
+
+/**
+ * One process's claim to a coordinator's name. Each process claims its name anew before it joins, and only the highest
+ * claim takes part, so not even a clone with equal options and an equal disk can vote beside its original.
+ *
+ * @param generation the generation in the process's options
+ * @param sequence orders the claims of one generation; 0 if no process has made one
+ * @param incarnation identifies the process, and orders concurrent claims
+ * @param address the process's transport address
+ */
+record NameClaim(long generation, long sequence, UUID incarnation, String address) {
+    private static final NameClaim NONE = new NameClaim(0, 0, new UUID(0, 0), "");
+    private static final Comparator<NameClaim> ORDER = Comparator.comparingLong(NameClaim::generation)
+            .thenComparingLong(NameClaim::sequence)
+            .thenComparing(NameClaim::incarnation);
+
+    /** Returns the claim that precedes those of all processes with the generation of {@code member}. */
+    static NameClaim fromOptions(Member member) {
+        return new NameClaim(member.generation(), 0, NONE.incarnation, member.transportAddress());
+    }
+
+    static NameClaim getClaim(Map<String, NameClaim> claims, String name) {
+        return claims.getOrDefault(name, NONE);
+    }
+
+    static NameClaim max(NameClaim first, NameClaim second) {
+        return first.isBefore(second) ? second : first;
+    }
+
+    boolean isBefore(NameClaim other) {
+        return ORDER.compare(this, other) < 0;
+    }
+
+    /**
+     * Returns whether {@code latest} has replaced a process, of whose disk this is the last claim. Within a generation, a
+     * process that has yet to claim the name may take it over if its log is empty, or if its disk may be an old copy of
+     * the holder's. Only the disk of a former machine may not.
+     */
+    boolean isReplacedBy(NameClaim latest, Member member, UUID processIncarnation, LogPosition position) {
+        boolean isFormerMachine = !position.equals(LogPosition.EMPTY)
+                && !latest.address.equals(address)
+                && !latest.address.equals(member.transportAddress());
+        return isBefore(latest)
+                && (generation < latest.generation || incarnation.equals(processIncarnation) || isFormerMachine);
+    }
+
+    String describeReplacement(String name, NameClaim latest) {
+        return generation < latest.generation
+                ? NodeDescriptor.describeReplacement(name, generation, latest.generation)
+                : ("%s has been replaced by a process that started later, at %s. Stop one of the two for good. To use"
+                                + " this machine again, run 'gngtree init --replace %1$s' with its address, and copy the"
+                                + " configuration to it")
+                        .formatted(name, latest.address);
+    }
+}
