@@ -163,7 +163,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
         if (findContradiction(message).isPresent()) {
             recordWitness(message);
         } else if (started != null && !message.state().yieldsTo(getState())) {
-            started.observePeer(message, reconnected, poller::isUnresponsive);
+            started.observePeer(message, reconnected, name -> isRetiredBy(message, name));
         }
     }
 
@@ -178,6 +178,17 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     void addSupersededEpochs(Set<Long> epochs) {
         recordEpoch(getState().withSupersededEpochs(epochs));
+    }
+
+    /**
+     * Returns whether the options of the sender, which omit the voter {@code name}, show that it is retired. Those of a
+     * former member, which has a log, or of a member that is older than the voter may predate the voter's addition.
+     */
+    private boolean isRetiredBy(PeerMessage message, String name) {
+        return poller.isUnresponsive(name)
+                && message.state().position().equals(LogPosition.EMPTY)
+                && message.sender().generation()
+                        >= NameClaim.getClaim(generations.getClaims(), name).generation();
     }
 
     private void recordEpoch(MemberState state) {
@@ -208,7 +219,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private Optional<String> findContradiction(PeerMessage message) {
         MemberState state = getState();
         String sender = message.sender().name();
-        return switch (state.judgePeer(options.name(), isStarted(), message.state())) {
+        return switch (state.judgePeer(options.name(), isStarted(), storage.getPreviousPosition(), message.state())) {
             case COMPATIBLE -> Optional.empty();
             case SUPERSEDED ->
                 Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"

@@ -95,13 +95,19 @@ record MemberState(
         return conflictsWith(other) && classifyHistory().compareTo(other.classifyHistory()) < 0;
     }
 
-    /** Returns what {@code peer} means for the log of the member {@code name}, which has this state. */
-    Verdict judgePeer(String name, boolean started, MemberState peer) {
+    /**
+     * Returns what {@code peer} means for the log of the member {@code name}, which has this state.
+     *
+     * @param recoveredPosition where that log ended before an unused recovery; the entry of the first one if it was repeated
+     */
+    Verdict judgePeer(String name, boolean started, LogPosition recoveredPosition, MemberState peer) {
         if (conflictsWith(peer)) {
             return peer.yieldsTo(this) ? Verdict.COMPATIBLE : Verdict.CONFLICTING;
         }
-        // The operator stops all members for a recovery, so a leader may have acknowledged commands since.
-        if (!started && hasUnusedRecovery() && voters.contains(name) && peer.leading && supersedesEpochOf(peer)) {
+        // The operator stops all members for a recovery and chooses the highest log, so a leader or a higher log may hold
+        // commands that were acknowledged since.
+        boolean hasContinued = peer.leading || (recoveredPosition.isBefore(peer.position) && !peer.hasUnusedRecovery());
+        if (!started && hasUnusedRecovery() && voters.contains(name) && hasContinued && supersedesEpochOf(peer)) {
             return Verdict.CONFLICTING;
         }
         return Epochs.getEpoch(peer.position.term()) > Epochs.getEpoch(term) && !peer.hasUnusedRecovery()

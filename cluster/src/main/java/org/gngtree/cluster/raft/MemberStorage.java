@@ -32,10 +32,12 @@ final class MemberStorage {
     private final RatisOptions options;
     private final StorageLayout layout;
     private final RecordFile<KnownEpochs> epochFile;
+    private final LogPosition previousPosition;
     private volatile MemberState state;
     private volatile KnownEpochs knownEpochs;
 
-    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) throws IOException {
+    private MemberStorage(RatisOptions options, StorageLayout layout, LogPosition previousPosition, MemberState state) throws IOException {
+        this.previousPosition = previousPosition;
         this.options = options;
         this.layout = layout;
         this.state = state;
@@ -82,6 +84,7 @@ final class MemberStorage {
         MemberStorage storage = new MemberStorage(
                 options,
                 layout,
+                scan.getPreviousPosition(),
                 new MemberState(
                         term,
                         scan.getPosition(),
@@ -102,6 +105,11 @@ final class MemberStorage {
 
     MemberState getState() {
         return addSupersededEpochs(state);
+    }
+
+    /** Returns where the opened log ends without its last entry, which may be that of a forced recovery. */
+    LogPosition getPreviousPosition() {
+        return previousPosition;
     }
 
     MemberState addSupersededEpochs(MemberState localState) {

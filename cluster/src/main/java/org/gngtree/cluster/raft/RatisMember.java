@@ -237,10 +237,10 @@ final class RatisMember implements Closeable {
 
     /**
      * Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. A voter
-     * that is unresponsive and missing from that sender's options has been retired, and would block the sender's poll.
+     * that is missing from that sender's options and satisfies {@code isRetired} would block the sender's poll.
      * It is removed first, and like any member is added again if it does return.
      */
-    void observePeer(PeerMessage message, boolean reconnected, Predicate<String> isUnresponsive) {
+    void observePeer(PeerMessage message, boolean reconnected, Predicate<String> isRetired) {
         if (reconnected) {
             BACKGROUND.execute(() -> GatedRpc.fromDivision(division).reconnectPeer(message.sender()));
         }
@@ -251,7 +251,7 @@ final class RatisMember implements Closeable {
             return;
         }
         Optional<String> retiredName = listNames(division.getRaftConf().getCurrentPeers()).stream()
-                .filter(name -> !message.configuredNames().contains(name) && isUnresponsive.test(name))
+                .filter(name -> !message.configuredNames().contains(name) && isRetired.test(name))
                 .findFirst();
         if (retiredName.isPresent()) {
             startMembershipChange("Removing " + retiredName.get(), () -> removeMember(retiredName.get()));

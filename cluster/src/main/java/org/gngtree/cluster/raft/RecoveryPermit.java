@@ -1,5 +1,7 @@
 package org.gngtree.cluster.raft;
 
+import java.time.Instant;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,6 +14,9 @@ import org.gngtree.core.io.DurableFiles;
  * the change time of the term file. Every start replaces that file, and a copy of it has another change time.
  */
 final class RecoveryPermit {
+    /** After that, the recovery may have been given up, and only the other members can show whether they have continued. */
+    static final Duration LIFETIME = Duration.ofMinutes(15);
+
     private RecoveryPermit() {}
 
     static void writePermit(StorageLayout layout) throws IOException {
@@ -22,9 +27,16 @@ final class RecoveryPermit {
     static boolean consumePermit(StorageLayout layout) throws IOException {
         boolean valid = Files.exists(layout.getRecoveryPermitFile())
                 && Files.exists(layout.getTermFile())
+                && !hasExpired(layout)
                 && Arrays.equals(Files.readAllBytes(layout.getRecoveryPermitFile()), identifyTermFile(layout));
         Files.deleteIfExists(layout.getRecoveryPermitFile());
         return valid;
+    }
+
+    private static boolean hasExpired(StorageLayout layout) throws IOException {
+        Instant writeTime =
+                Files.getLastModifiedTime(layout.getRecoveryPermitFile()).toInstant();
+        return Duration.between(writeTime, Instant.now()).abs().compareTo(LIFETIME) > 0;
     }
 
     private static byte[] identifyTermFile(StorageLayout layout) throws IOException {

@@ -1,5 +1,9 @@
 package org.gngtree.cluster.raft;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -32,14 +36,91 @@ class AbandonedRecoveryTest {
     @Test
     void groupThatContinuedWithoutRecoveryStaysInEffect() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
-            group.startGroup(5);
-            group.stopMembers(2);
-            RatisLog.forceRecovery(group.createOptions(2));
-            group.awaitConvergence();
+            continueWithoutRecoveredMember(group);
 
             group.startMembers(2);
 
             assertOnlyLastMemberStops(group);
+        }
+    }
+
+    /** To the other members, an isolated leader equals a paused one. */
+    @Test
+    void groupWhoseLeaderIsPausedStaysInEffect() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.isolateMember(group.awaitLeader());
+
+            group.startMembers(2);
+
+            assertOnlyLastMemberStops(group);
+        }
+    }
+
+    @Test
+    void restartedGroupWithoutLeaderStaysInEffect() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.stopMembers(0, 1);
+            group.startMembers(0, 1);
+            LoopbackGroup.waitUntil("member 0 answers polls", () -> group.pollMember(0) != null);
+
+            group.startMembers(2);
+
+            assertOnlyLastMemberStops(group);
+        }
+    }
+
+    @Test
+    void expiredRecoveryWaitsForStoppedGroup() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.stopMembers(0, 1);
+            Files.setLastModifiedTime(
+                    group.getLayout(2).getRecoveryPermitFile(),
+                    FileTime.from(Instant.now().minus(RecoveryPermit.LIFETIME).minusSeconds(1)));
+
+            group.startMembers(2);
+
+            group.assertNoLeader();
+            group.startMembers(0, 1);
+            assertOnlyLastMemberStops(group);
+        }
+    }
+
+    /** Member 2 has the same disk, and gets the same replies, as after the loss of the other two. */
+    @Test
+    @ExpectedToFail("K37: an abandoned recovery takes effect if it starts within 15 minutes and reaches no other log")
+    void recentRecoveryWaitsForStoppedGroup() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.stopMembers(0, 1);
+
+            assertThat(PollResult.fromReplies(
+                                    "coordinator-2",
+                                    Map.of(
+                                            "coordinator-2",
+                                            MemberStorage.openStorage(group.createOptions(2), false)
+                                                    .getState()),
+                                    group.createOptions(2).getMemberNames())
+                            .isSufficient())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void repeatedRecoverySupersedesHigherLogsOfRunningMembers() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            continueWithoutRecoveredMember(group);
+            group.stopMembers(0, 1);
+            RatisLog.forceRecovery(group.createOptions(2));
+            group.acceptLoss(List.of());
+            group.startMembers(0, 1);
+            LoopbackGroup.waitUntil("member 0 answers polls", () -> group.pollMember(0) != null);
+
+            group.startMembers(2);
+
+            group.awaitConvergence();
         }
     }
 
@@ -143,6 +224,13 @@ class AbandonedRecoveryTest {
         }
     }
 
+    private static void continueWithoutRecoveredMember(LoopbackGroup group) throws IOException {
+        group.startGroup(5);
+        group.stopMembers(2);
+        RatisLog.forceRecovery(group.createOptions(2));
+        group.awaitConvergence();
+    }
+
     private static void abandonRecoveryOfLastMember(LoopbackGroup group) throws IOException {
         group.startGroup(5);
         group.stopMembers(0, 1, 2);
@@ -157,6 +245,7 @@ class AbandonedRecoveryTest {
         LoopbackGroup.waitUntil(
                 "a member detects the conflict", () -> group.hasFailed(0) || group.hasFailed(1) || group.hasWitness(2));
         assertThat(List.of(0, 1)).noneMatch(group::hasFailed);
+        group.healLinks();
         group.stopMembers(0, 1);
         group.startMembers(0, 1);
         group.commitCommands(1);

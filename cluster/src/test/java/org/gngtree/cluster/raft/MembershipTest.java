@@ -76,6 +76,32 @@ class MembershipTest {
         }
     }
 
+    /** The options of member 1 predate its successor 3. All generations are 0, as release 0.3.0 left them. */
+    @Test
+    void retiredMemberRemovesNoVoterThatItsOptionsOmit() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(1);
+            group.addMember();
+            group.configureMembers(1, 0, 1, 2);
+            group.configureMembers(3, 0, 2, 3);
+            group.startMembers(3);
+            group.awaitConvergence();
+            group.stopMembers(3);
+
+            group.startMembers(1);
+
+            // Member 1 polls ten times a second, and a change of the voters takes two commits.
+            for (int check = 0; check < 50; check++) {
+                group.commitCommands(1);
+                assertThat(group.pollMember(2).voters()).contains("coordinator-3");
+                LoopbackGroup.sleepMillis(100);
+            }
+            group.startMembers(3);
+            group.awaitConvergence();
+        }
+    }
+
     /** The other members have the old options, and restart, so only their disks know of the replacement. */
     @Test
     void replacedProcessStopsWhenItStartsAgain() {

@@ -9,7 +9,6 @@ import java.util.Set;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks how many replies a starting member requires. */
 class PollResultTest {
@@ -77,37 +76,6 @@ class PollResultTest {
                 new PollResult("a", Map.of("a", state, "b", state.withTerm(ReplicatedLog.TERMS_PER_EPOCH)), THREE);
 
         assertThat(poll.findObstacle().orElseThrow()).contains("latest forced recovery");
-    }
-
-    /** The others reached index 9 after the recovery was forced on a. They would report the same had they done so before. */
-    @Test
-    @ExpectedToFail("K37: an abandoned recovery takes effect if its first start finds no leader")
-    void abandonedRecoveryWaitsBesideLeaderlessGroup() {
-        long term = Epochs.getFirstTerm(1);
-        MemberState recovered = new MemberState(
-                term,
-                new LogPosition(term, 6),
-                List.of("a"),
-                List.of(),
-                Integrity.VERIFIED,
-                List.of(),
-                List.of(),
-                Set.of(),
-                false);
-        MemberState other = new MemberState(
-                1,
-                new LogPosition(1, 9),
-                THREE,
-                List.of(),
-                Integrity.UNVERIFIED,
-                List.of(new AppliedRange(1, 7, 0, 9)),
-                List.of(),
-                Set.of(),
-                false);
-
-        assertThat(PollResult.fromReplies("a", Map.of("a", recovered, "b", other, "c", other), THREE)
-                        .isSufficient())
-                .isFalse();
     }
 
     /** Each letter of {@code withLog} and {@code withoutLog} is a member that replied. */
