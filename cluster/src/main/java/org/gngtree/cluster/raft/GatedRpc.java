@@ -86,7 +86,11 @@ final class GatedRpc implements RaftServerRpc {
             resetConnection(peer.getId());
             return;
         }
-        // Ratis never updates a peer's address, so another instance, which is not started, takes over the sending.
+        replaceSender();
+    }
+
+    /** Ratis never updates an address or the request timeout, so another instance, which is not started, takes over the sending. */
+    synchronized void replaceSender() {
         GrpcServicesImpl previousSender = sender;
         GrpcServicesImpl newSender = (GrpcServicesImpl) grpcFactory.newRaftServerRpc(gatedServer);
         newSender.addRaftPeers(peers.values());

@@ -1,5 +1,7 @@
 package org.gngtree.cluster.raft;
 
+import org.apache.ratis.server.RaftServer;
+import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -27,6 +29,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private final RatisOptions options;
     private final MemberStorage storage;
     private final MemberGenerations generations;
+    private final TermWriteProbe writeProbe;
     private final PeerPoller poller;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable RatisMember member;
@@ -37,7 +40,8 @@ final class MemberStarter implements PeerPoller.LocalMember {
         this.failureHandler = failureHandler;
         storage = MemberStorage.openStorage(options, false);
         generations = new MemberGenerations(options);
-        poller = new PeerPoller(options, peers, this, generations, storage.measureTermWrite());
+        writeProbe = new TermWriteProbe(StorageLayout.fromOptions(options));
+        poller = new PeerPoller(options, peers, this, generations, writeProbe);
     }
 
     PeerPoller getPoller() {
@@ -77,12 +81,22 @@ final class MemberStarter implements PeerPoller.LocalMember {
      */
     void repeatPoll(MessageGate gate) throws IOException {
         PollResult poll = poller.pollMembers(0);
+        adjustElectionTimeout(Objects.requireNonNull(member).getDivision());
         if (gate.isBelowVoteFloor(poll.getBestState().position())) {
             poll = fenceMissingVoters(poll);
             if (poll.isSufficient()) {
                 gate.lowerVoteFloor(poll.getBestState().position());
             }
         }
+    }
+
+    private void adjustElectionTimeout(RaftServer.Division division) {
+        writeProbe.observePoll(division.getInfo().getLeaderId() != null);
+        new ElectionTimeout(division).adjustTimeout(selectElectionTimeout());
+    }
+
+    private Duration selectElectionTimeout() {
+        return RatisSettings.selectElectionTimeout(poller.findSlowestTermWrite());
     }
 
     /**
@@ -128,7 +142,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
                 stateMachine,
                 poller::findMember,
                 generations,
-                RatisSettings.selectElectionTimeout(poller.findSlowestTermWrite()),
+                selectElectionTimeout(),
                 failureHandler);
         member = started;
         // Polls report the stored state until here, so no message may change the state earlier.

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +26,6 @@ final class MemberStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberStorage.class);
     private static final Pattern TERM_PROPERTY = Pattern.compile("^term=(\\d{1,18})$", Pattern.MULTILINE);
 
-    private static final int TERM_WRITE_SAMPLE_COUNT = 3;
 
     private final RatisOptions options;
     private final StorageLayout layout;
@@ -119,17 +117,6 @@ final class MemberStorage {
     /** Durably adds the epoch of {@code memberState} to the known ones. It may be called while Ratis is running. */
     synchronized void recordEpoch(MemberState memberState) throws IOException {
         storeEpochs(knownEpochs.withEpoch(Epochs.getEpoch(memberState.term()), memberState.supersededEpochs()));
-    }
-
-    /** Returns the shortest of a few durable writes of the term, which each vote requires. */
-    Duration measureTermWrite() throws IOException {
-        long minNanos = Long.MAX_VALUE;
-        for (int sampleIndex = 0; sampleIndex < TERM_WRITE_SAMPLE_COUNT; sampleIndex++) {
-            long startNanos = System.nanoTime();
-            writeTerm(state.term());
-            minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
-        }
-        return Duration.ofNanos(minNanos);
     }
 
     void raiseTerm(long term) throws IOException {

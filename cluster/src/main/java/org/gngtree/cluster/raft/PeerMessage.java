@@ -13,7 +13,7 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  * @param started whether the sender's Raft port is open
  * @param claims the sender's {@link MemberGenerations}
  * @param configuredNames the coordinators in the sender's options
- * @param termWriteMillis the time that the sender needed, at its start, to store a term durably
+ * @param termWriteMillis the time that the sender last measured for a durable write, as of a term
  * @param minTerm in a request, the term that the receiver must durably reach before it replies
  */
 record PeerMessage(

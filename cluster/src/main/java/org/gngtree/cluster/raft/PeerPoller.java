@@ -29,7 +29,7 @@ final class PeerPoller {
     private final ReplicatedLog.Peers peers;
     private final LocalMember localMember;
     private final MemberGenerations generations;
-    private final long termWriteMillis;
+    private final TermWriteProbe writeProbe;
     private final Map<String, Member> members = new ConcurrentHashMap<>();
     /** The incarnations of the started members that replied to the latest poll. */
     private final Map<String, UUID> connectedIncarnations = new ConcurrentHashMap<>();
@@ -41,9 +41,9 @@ final class PeerPoller {
             ReplicatedLog.Peers peers,
             LocalMember localMember,
             MemberGenerations generations,
-            Duration termWriteDuration) {
+            TermWriteProbe writeProbe) {
         this.generations = generations;
-        this.termWriteMillis = termWriteDuration.toMillis();
+        this.writeProbe = writeProbe;
         this.options = options;
         this.peers = peers;
         this.localMember = localMember;
@@ -65,7 +65,7 @@ final class PeerPoller {
     Duration findSlowestTermWrite() {
         return Duration.ofMillis(Objects.requireNonNull(latestReplies).values().stream()
                 .mapToLong(PeerMessage::termWriteMillis)
-                .reduce(termWriteMillis, Math::max));
+                .reduce(writeProbe.getWriteDuration().toMillis(), Math::max));
     }
 
     /** Blocks until every member has replied or timed out. Members that reply have reached {@code minTerm}. */
@@ -144,7 +144,7 @@ final class PeerPoller {
                         localMember.getState(),
                         generations.getClaims(),
                         options.getMemberNames(),
-                        termWriteMillis,
+                        writeProbe.getWriteDuration().toMillis(),
                         minTerm)
                 .toBytes();
     }

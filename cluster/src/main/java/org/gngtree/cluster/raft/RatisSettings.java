@@ -34,12 +34,12 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    /** Returns the lower bound of the random election timeout. Ratis cannot change it while it runs. */
+    /** Returns the lower bound of the random election timeout, in whole seconds, so that noise does not change it. */
     static Duration selectElectionTimeout(Duration termWriteDuration) {
-        return Duration.ofMillis(Math.clamp(
-                TERM_WRITES_PER_ELECTION * termWriteDuration.toMillis(),
-                MIN_ELECTION_TIMEOUT.toMillis(),
-                MAX_ELECTION_TIMEOUT.toMillis()));
+        return Duration.ofSeconds(Math.clamp(
+                Math.round(TERM_WRITES_PER_ELECTION * termWriteDuration.toMillis() / 1000.0),
+                MIN_ELECTION_TIMEOUT.toSeconds(),
+                MAX_ELECTION_TIMEOUT.toSeconds()));
     }
 
     static RaftPeer createPeer(Member member) {
@@ -90,7 +90,7 @@ final class RatisSettings {
         RaftServerConfigKeys.setStagingCatchupGap(properties, 100);
     }
 
-    private static void configureElections(RaftProperties properties, long timeoutMillis) {
+    static void configureElections(RaftProperties properties, long timeoutMillis) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMillis));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(2 * timeoutMillis));
         RaftServerConfigKeys.Rpc.setRequestTimeout(properties, toDuration(3 * timeoutMillis));
@@ -128,7 +128,7 @@ final class RatisSettings {
         RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
     }
 
-    private static TimeDuration toDuration(long milliseconds) {
+    static TimeDuration toDuration(long milliseconds) {
         return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
     }
 }

@@ -65,6 +65,11 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("generations");
     }
 
+    /** Is written by the {@link TermWriteProbe}, and never read. */
+    Path getProbeFile() {
+        return groupDirectory.resolveSibling("probe");
+    }
+
     Path getRecoveryPermitFile() {
         return groupDirectory.resolveSibling("recovery-permit");
     }

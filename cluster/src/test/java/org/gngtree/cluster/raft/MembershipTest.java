@@ -97,6 +97,7 @@ class MembershipTest {
                 assertThat(group.pollMember(2).voters()).contains("coordinator-3");
                 LoopbackGroup.sleepMillis(100);
             }
+            group.stopMembers(1);
             group.startMembers(3);
             group.awaitConvergence();
         }

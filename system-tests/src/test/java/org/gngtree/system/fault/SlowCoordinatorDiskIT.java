@@ -25,4 +25,22 @@ class SlowCoordinatorDiskIT {
             assertThat(cluster.getCoordinators()).contains(cluster.getLeader());
         }
     }
+
+    /** A restart of the two survivors would not help, because each would wait for the third. */
+    @Test
+    @FullSuiteOnly
+    void electsLeaderAfterFsyncsHaveSlowedDown() throws Exception {
+        try (ProcessCluster cluster =
+                new ProcessCluster(TestDirectories.createRunDirectory("slowed_coordinator_disks"), 0)) {
+            cluster.startNodes(cluster.getCoordinators());
+            NodeProcess leader = cluster.getLeader();
+            for (NodeProcess coordinator : cluster.getCoordinators()) {
+                coordinator.getFaults().setSyncDelay(Duration.ofMillis(2100));
+            }
+
+            leader.killProcess();
+
+            assertThat(cluster.getLeader()).isNotEqualTo(leader);
+        }
+    }
 }
