@@ -10,10 +10,16 @@
 is three times the slowest member's, between 1 and 30 s. Heartbeats keep their interval, because members that started at other times may have
 shorter timeouts.
 
-**Limit.** Ratis 3.3.1 keeps the timeout in a final field. Disks that slow down after the start keep their leader, but an election then needs a
-restart of the coordinators. The one first start without a leader in CI left no log, so its cause is still unknown.
+That left disks that slow down after the start. A member that has seen no leader for five polls now measures again (`TermWriteProbe`), and each member without a
+leader raises its timeout to match. A slow member repeats the measurement every minute, so the timeout falls again. Ratis 3.3.1 keeps the timeout in final fields, which
+`ElectionTimeout` sets by reflection.
 
-**Cost.** Six more fsyncs per start. If one disk needs over 170 ms per fsync at a start, failover is slower in proportion.
+**Rejected.** Restarting the Raft server with a longer timeout. A start needs replies from 3 of 3, so after the loss of the leader neither survivor would return.
+
+**Unexplained.** The one first start without a leader in CI left no log, so its cause is still unknown.
+
+**Cost.** Six more fsyncs per start. While one disk needs over 250 ms per fsync, failover is slower in proportion. The first election after a slowdown to 2.1 s per fsync took
+29 s (one run). An upgrade of Ratis must keep the two fields; every member fails at once without them.
 
 **Test.** `SlowCoordinatorDiskIT`. Its first version, with 1 s, passed without the fix, because the fault library does not delay the two
-directory fsyncs. With 2.1 s it times out without the fix.
+directory fsyncs. With 2.1 s it times out without the fix. `electsLeaderAfterFsyncsHaveSlowedDown` covers the later slowdown.

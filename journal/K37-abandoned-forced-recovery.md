@@ -21,12 +21,19 @@ coordinators and on the workers.
 **Rejected.** An unused recovery could discard its own log and rejoin, as the report proposed. But it may be the one that the operator chose,
 with the longest log, and its term would have to decrease.
 
-**What no fix can cover.** Let a recovery be forced on A, let the others then acknowledge commands in their old epoch, and let A first start
-while they have no leader. Now let the others acknowledge the same commands *before* the recovery is forced on the lagging A, which is the
-documented use. All disks and messages are equal in both runs, and only wall clocks order the two events. The recovery must win in the second
-run, so it wins in the first. The others' logs are then in `raft/backup`. The manual says to erase a directory whose recovery is given up.
+**Second fix.** The recovery yielded only to a running leader, so it still won beside a group whose leader was paused, or that was restarting. Both were reproduced.
 
-**Cost.** A recovery waits if the operator has not stopped the other coordinators, and must then be forced again. An abandoned member needs
+- It now also counts as abandoned if, before its start, any member reports a log above the one that was recovered. The documented procedure never shows it one: it chooses the
+  highest log, and starts it alone. Forcing it again overrides this.
+- The permit to start alone expires after 15 minutes. A later start waits for all coordinators, and so sees their logs. A wrong clock can only cause that wait.
+
+**Open: what no fix can cover.** Let a recovery be forced on A, and let the others then acknowledge commands and stop, or be cut off. A starts within the 15 minutes. Now let the others
+acknowledge the same commands *before* the recovery is forced on the lagging A, and then fail, which is the documented use. A and the workers have the same disks and
+get the same messages in both runs. The recovery must win in the second run, so it wins in the first. Comparing the time of the recovery with that of the workers' last
+revision would make the result depend on the clocks of different machines. The others' logs go to `raft/backup`. The manual says to erase a directory whose recovery is given up.
+
+**Cost.** A recovery waits if the operator has not stopped the other coordinators, or starts it after 15 minutes, and must then be forced again. An abandoned member needs
 an empty directory. One small new file, and catalog format 5.
 
 **Tests.** `AbandonedRecoveryTest`, `LostHistoryTest.workersRefuseRecoveryThatDoesNotKnowTheirEpoch`, and the second recovery in `RejoinModel`.
+`AbandonedRecoveryTest.recentRecoveryWaitsForStoppedGroup` is expected to fail. It replaces a test of `PollResult` for the case that the second fix covers.

@@ -22,8 +22,11 @@ generation. A request is stamped after it is composed, and the stamp is checked 
 did for the old process, or asked of it, is in the state that it reported, and is covered by the vote floor. The old process and the members that
 were not polled are no majority.
 
-**Limit.** Two processes with the same name *and* generation, as after editing the address by hand or cloning a machine, have equal
-configurations, so nothing says which one the operator means.
+Two processes with the same name *and* generation are told apart by the claims of [K121](K121-replaced-before-upgrade.md).
+
+**A related defect,** suspected from reading and then reproduced: the leader removed a silent voter that any joining coordinator's `cluster.json` omitted, also if that
+was a retired coordinator with an old file and the voter was its restarting successor. Now only a joiner with an empty log, and a generation no lower than the voter's,
+has that effect (`MembershipTest.retiredMemberRemovesNoVoterThatItsOptionsOmit`).
 
 **Cost.** About 100 bytes per Raft request, one small new file, and a new optional field in `cluster.json` and in the catalog.
 

@@ -71,7 +71,7 @@ Let C be the starting member, and let at most one disk be stale.
 - **Configurations.** A change commits in the old voters too, so a poll of two or more voters finds it on an intact disk.
   A sole voter has no such witness, hence the poll of all configured members.
 
-Two old copies are outside the guarantee, as are two processes with the same name and [generation](K38-replaced-coordinator-returns.md). `AppliedHistory` limits the harm: each
+Two old copies are outside the guarantee. `AppliedHistory` limits the harm: each
 member records the index range and the leader process of the last 256 terms that it applied. It refuses to start beside a
 member whose ranges contradict its own, and exits if a poll, an entry or a snapshot does. The record is fsynced once a
 second, so a power loss can hide the last second. A directory of 0.1.0 has no record until its first start.
