@@ -24,7 +24,8 @@ with the longest log, and its term would have to decrease.
 **Second fix.** The recovery yielded only to a running leader, so it still won beside a group whose leader was paused, or that was restarting. Both were reproduced.
 
 - It now also counts as abandoned if, before its start, any member reports a log above the one that was recovered. The documented procedure never shows it one: it chooses the
-  highest log, and starts it alone. Forcing it again overrides this.
+  highest log, and starts it alone. Forcing it again overrides this, as does forcing it after a conflict, where the operator chooses a history whatever
+  its length. The first attempt lacked that exception, and failed three cases of `StaleQuorumTest`.
 - The permit to start alone expires after 15 minutes. A later start waits for all coordinators, and so sees their logs. A wrong clock can only cause that wait.
 
 **Open: what no fix can cover.** Let a recovery be forced on A, and let the others then acknowledge commands and stop, or be cut off. A starts within the 15 minutes. Now let the others

@@ -233,7 +233,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private Optional<String> findContradiction(PeerMessage message) {
         MemberState state = getState();
         String sender = message.sender().name();
-        return switch (state.judgePeer(options.name(), isStarted(), storage.getPreviousPosition(), message.state())) {
+        return switch (state.judgePeer(options.name(), isStarted(), storage.getRecoveredPosition(), message.state())) {
             case COMPATIBLE -> Optional.empty();
             case SUPERSEDED ->
                 Optional.of("a forced recovery has superseded the log of %s, as %s reports; restart it"

@@ -98,7 +98,7 @@ record MemberState(
     /**
      * Returns what {@code peer} means for the log of the member {@code name}, which has this state.
      *
-     * @param recoveredPosition where that log ended before an unused recovery; the entry of the first one if it was repeated
+     * @param recoveredPosition see {@link MemberStorage#getRecoveredPosition}
      */
     Verdict judgePeer(String name, boolean started, LogPosition recoveredPosition, MemberState peer) {
         if (conflictsWith(peer)) {

@@ -30,17 +30,19 @@ final class MemberStorage {
     private final RatisOptions options;
     private final StorageLayout layout;
     private final RecordFile<KnownEpochs> epochFile;
-    private final LogPosition previousPosition;
+    private final RecordFile<LogPosition> recoveredPositionFile;
+    private final LogPosition recoveredPosition;
     private volatile MemberState state;
     private volatile KnownEpochs knownEpochs;
 
-    private MemberStorage(RatisOptions options, StorageLayout layout, LogPosition previousPosition, MemberState state) throws IOException {
-        this.previousPosition = previousPosition;
+    private MemberStorage(RatisOptions options, StorageLayout layout, MemberState state) throws IOException {
         this.options = options;
         this.layout = layout;
         this.state = state;
         epochFile = new RecordFile<>(layout.getEpochFile(), KnownEpochs.class);
         knownEpochs = epochFile.readValue().orElse(KnownEpochs.NONE);
+        recoveredPositionFile = new RecordFile<>(layout.getRecoveredPositionFile(), LogPosition.class);
+        recoveredPosition = recoveredPositionFile.readValue().orElse(state.position());
     }
 
     /**
@@ -82,7 +84,6 @@ final class MemberStorage {
         MemberStorage storage = new MemberStorage(
                 options,
                 layout,
-                scan.getPreviousPosition(),
                 new MemberState(
                         term,
                         scan.getPosition(),
@@ -105,9 +106,9 @@ final class MemberStorage {
         return addSupersededEpochs(state);
     }
 
-    /** Returns where the opened log ends without its last entry, which may be that of a forced recovery. */
-    LogPosition getPreviousPosition() {
-        return previousPosition;
+    /** Returns the highest position that the latest forced recovery expects in the logs that it supersedes. */
+    LogPosition getRecoveredPosition() {
+        return recoveredPosition;
     }
 
     MemberState addSupersededEpochs(MemberState localState) {
@@ -176,6 +177,8 @@ final class MemberStorage {
         List<String> names = options.getMemberNames();
         storeEpochs(knownEpochs.withRecovery(state.term(), names.indexOf(options.name()), names.size()));
         long term = Epochs.getFirstTerm(knownEpochs.findHighestEpoch());
+        // After a conflict, the operator chooses a history whatever its length.
+        recoveredPositionFile.writeValue(state.witnesses().isEmpty() ? state.position() : new LogPosition(term, 0));
         RaftPeer voter = RatisSettings.createPeer(options.getLocalMember());
         SegmentFile.writeFile(
                 layout.getLogDirectory(),

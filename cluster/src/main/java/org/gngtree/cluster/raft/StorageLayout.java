@@ -70,6 +70,11 @@ record StorageLayout(Path groupDirectory) {
         return groupDirectory.resolveSibling("probe");
     }
 
+    /** Holds {@link MemberStorage#getRecoveredPosition}. */
+    Path getRecoveredPositionFile() {
+        return groupDirectory.resolveSibling("recovered-position");
+    }
+
     Path getRecoveryPermitFile() {
         return groupDirectory.resolveSibling("recovery-permit");
     }

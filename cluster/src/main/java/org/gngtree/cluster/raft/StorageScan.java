@@ -57,16 +57,6 @@ record StorageScan(@Nullable SnapshotFile snapshot, List<SegmentFile> segments, 
                 segments.getLast().terms().getLast(), segments.getLast().getLastIndex());
     }
 
-    /** Returns the position of the entry before the last one, if the segments hold the last one. */
-    LogPosition getPreviousPosition() {
-        long index = getPosition().index() - 1;
-        return segments.stream()
-                .filter(segment -> segment.firstIndex() <= index && index <= segment.getLastIndex())
-                .map(segment -> new LogPosition(segment.terms().get((int) (index - segment.firstIndex())), index))
-                .findFirst()
-                .orElse(snapshot == null ? LogPosition.EMPTY : snapshot.position());
-    }
-
     /** Returns the epoch of the last entry that a leader appended or committed, which an unused forced recovery is not. */
     long findLastLeaderEpoch() {
         return Stream.concat(
