@@ -1,15 +1,15 @@
 package org.gngtree.cluster.raft;
 
-import org.apache.ratis.server.RaftServer;
-import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.ratis.server.RaftServer;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,13 +137,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
         storage.raiseTerm(poll.getMaxTerm());
         storage.clearWitnesses();
         RatisMember started = new RatisMember(
-                options,
-                poll,
-                stateMachine,
-                poller::findMember,
-                generations,
-                selectElectionTimeout(),
-                failureHandler);
+                options, poll, stateMachine, poller::findMember, generations, selectElectionTimeout(), failureHandler);
         member = started;
         // Polls report the stored state until here, so no message may change the state earlier.
         started.getGate().setOpen(true);

@@ -104,7 +104,8 @@ record MemberState(
         if (conflictsWith(peer)) {
             return peer.yieldsTo(this) ? Verdict.COMPATIBLE : Verdict.CONFLICTING;
         }
-        // The operator stops all members for a recovery and chooses the highest log, so a leader or a higher log may hold
+        // The operator stops all members for a recovery and chooses the highest log, so a leader or a higher log may
+        // hold
         // commands that were acknowledged since.
         boolean hasContinued = peer.leading || (recoveredPosition.isBefore(peer.position) && !peer.hasUnusedRecovery());
         if (!started && hasUnusedRecovery() && voters.contains(name) && hasContinued && supersedesEpochOf(peer)) {

@@ -26,7 +26,6 @@ final class MemberStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberStorage.class);
     private static final Pattern TERM_PROPERTY = Pattern.compile("^term=(\\d{1,18})$", Pattern.MULTILINE);
 
-
     private final RatisOptions options;
     private final StorageLayout layout;
     private final RecordFile<KnownEpochs> epochFile;

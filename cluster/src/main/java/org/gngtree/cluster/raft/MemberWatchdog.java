@@ -43,8 +43,10 @@ final class MemberWatchdog {
             throw new IOException("the Raft storage has made no progress for "
                     + CHECK_INTERVAL.multipliedBy(stalledCheckCount).toSeconds() + " s: " + current);
         }
-        // The election timeout follows the measured speed of the disks. A flush needs up to twice as many fsyncs as a vote.
-        long stepDownMillis = Math.max(MIN_STEP_DOWN_MILLIS, division.properties().maxRpcTimeoutMs());
+        // The election timeout follows the measured speed of the disks. A flush needs up to twice as many fsyncs as a
+        // vote.
+        long stepDownMillis =
+                Math.max(MIN_STEP_DOWN_MILLIS, division.properties().maxRpcTimeoutMs());
         boolean stalled = stalledCheckCount * CHECK_INTERVAL.toMillis() >= stepDownMillis;
         member.getGate().setStalled(stalled);
         if (stalled

@@ -1,10 +1,10 @@
 package org.gngtree.cluster.raft;
 
-import java.time.Instant;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.TreeMap;
 import org.gngtree.core.io.DurableFiles;

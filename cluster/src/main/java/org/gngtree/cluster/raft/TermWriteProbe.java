@@ -45,7 +45,8 @@ final class TermWriteProbe {
         try {
             writeDuration = measureWrite();
         } catch (IOException exception) {
-            LoggerFactory.getLogger(TermWriteProbe.class).warn("Cannot time a write of {}: {}", file, exception.toString());
+            LoggerFactory.getLogger(TermWriteProbe.class)
+                    .warn("Cannot time a write of {}: {}", file, exception.toString());
         } finally {
             isMeasuring.set(false);
         }

@@ -1,20 +1,20 @@
 package org.gngtree.cluster.raft;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery is forced on a member that starts only after the others have acknowledged more commands. */
 @Execution(ExecutionMode.CONCURRENT)

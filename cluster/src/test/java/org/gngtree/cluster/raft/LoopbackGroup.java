@@ -1,6 +1,5 @@
 package org.gngtree.cluster.raft;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
@@ -15,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -537,17 +537,19 @@ final class LoopbackGroup implements Closeable {
         }
     }
 
+    /** Starts over if a file disappears: an idle member deletes its bootstrap marker up to a second after its first entry. */
     private static void copyTree(Path source, Path target) throws IOException {
-        FileUtils.deleteFully(target);
-        for (Path path : DurableFiles.listTree(source)) {
-            try {
+        try {
+            FileUtils.deleteFully(target);
+            for (Path path : DurableFiles.listTree(source)) {
                 Files.copy(path, target.resolve(source.relativize(path)));
-            } catch (NoSuchFileException error) {
-                // An idle member deletes its bootstrap marker up to a second after its first entry.
-                if (!path.endsWith("bootstrap")) {
-                    throw error;
-                }
             }
+        } catch (NoSuchFileException | UncheckedIOException error) {
+            Throwable cause = error instanceof UncheckedIOException ? error.getCause() : error;
+            if (!(cause instanceof NoSuchFileException) || !Files.exists(source)) {
+                throw error;
+            }
+            copyTree(source, target);
         }
     }
 

@@ -40,7 +40,8 @@ class RejoinModelTest {
 
     @Test
     void rulesWithoutClaimsLoseCommittedEntry() {
-        assertThat(exploreScenario(EQUAL_GENERATIONS, RejoinRules.WITHOUT_CLAIMS).violation())
+        assertThat(exploreScenario(EQUAL_GENERATIONS, RejoinRules.WITHOUT_CLAIMS)
+                        .violation())
                 .isEqualTo(RejoinModel.LOST_ENTRY);
     }
 
