@@ -1,16 +1,26 @@
-# K123: the replay for queries without a leader can exhaust a coordinator's heap
+# K123: the replay for queries without a leader exhausted a coordinator's heap
 
-**Found by** an independent model tester (catalog), in the fix of [K15](K15-queries-without-leader.md). **Open.**
+**Found by** an independent model tester (catalog), in the fix of [K15](K15-queries-without-leader.md).
 
-**Symptom.** With a catalog that took 61% of a 1 GiB heap, one coordinator down and a second restarting, the third ended with `OutOfMemoryError` (2 of 2 runs). With the same
-catalog, coordinators of which one started 25 s late were not all ready after 70 s.
+**Symptom.** With a catalog that took 61% of a 1 GiB heap, one coordinator down and a second restarting, the third ended with `OutOfMemoryError` (2 of 2 runs), or
+in a rerun stayed at 1,015 MiB live and served nobody. With the same catalog, coordinators of which one started 25 s late were not all ready after 70 s.
 
-**Cause.** `QuorumReadService` replays the stored log beside the state machine's catalog and the replica, and keeps that third copy until there is a leader. No pool counts it. The
-tester measured 0.84 KB per file for it.
+**Cause.** `QuorumReadService` decoded the stored log beside the state machine's catalog and the replica, and kept that third copy until there was a leader.
 
-**No fix has been tried.** A running coordinator could summarize its log from its replica and the later entries, and a starting one could drop the replay before it loads its state machine.
-A limit on the snapshot's size would not do, because names and fingerprints compress by very different factors.
+**Fix.** `LogReplayer` needs no third copy.
 
-The fix of K15 stays. That outage struck catalogs of any size, whereas this one needs roughly 600,000 files on the documented heap (extrapolated), which 0.3.0 could not load at all.
+- A coordinator that has a catalog applies only the later entries to it, which shares all unchanged data. It reads just the revision from the snapshot.
+- One that has none decodes the snapshot under the replica's permit for snapshots, so the replica loads none meanwhile. The result becomes the replica or is dropped.
+- Only the history and the members are cached. They suffice for every refusal, so a repeated one takes no replay.
 
-**Test.** `QuorumReadMemoryTest`, expected to fail.
+Counting the replay in a memory pool was not built: it would have refused the read at the very sizes that the manual recommends.
+
+**A second fault**, from the tester's leads. The check that no leader is about to start counted the addresses in `cluster.json`. After two of five coordinators had been
+removed, two running voters of three were too few, and no query was answered. It now counts the voters of the log.
+
+**Result.** In the tester's first script the restarted coordinator became ready through a quorum read, with 664 MiB live on the running one against 624 MiB before
+the fault. That catalog is one of open imports; no quorum read was run with a million stored files.
+
+**Cost.** A restarted coordinator that serves the read replays its log twice. One that is alone for 8 s replays it once, in vain.
+
+**Tests.** `QuorumReadMemoryTest` counts the copies that a node references, and replaces an expected failure that asked for a reservation. `QuorumReadTest.majorityIsThatOfTheVoters`.

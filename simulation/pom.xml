@@ -10,6 +10,7 @@
 
   <properties>
     <test.jvm.options>--add-opens java.base/java.lang=ALL-UNNAMED
+      --add-opens java.base/java.util.function=ALL-UNNAMED
       --add-opens java.base/java.util.concurrent.locks=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm.options>
   </properties>
 

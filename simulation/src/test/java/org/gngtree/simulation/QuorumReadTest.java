@@ -3,6 +3,10 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.gngtree.simulation.cluster.NodeFactory;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.cluster.config.ClusterSettings;
+import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -55,6 +59,30 @@ class QuorumReadTest {
             cluster.startNode(coordinators.getFirst());
             buildVersion();
             assertThat(queryVersion(workers.getFirst())).isEqualTo(3);
+        });
+    }
+
+    /** The configuration still lists five coordinators. */
+    @Test
+    void majorityIsThatOfTheVoters() {
+        ClusterSettings settings = ClusterSettings.createDefault(
+                IntStream.range(0, 5).mapToObj(index -> "coordinator-" + index).toList(), 3, 1L << 30);
+        ScriptedCluster shrunk = new ScriptedCluster(
+                NodeFactory.PRODUCTION,
+                new ClusterShape(5, 3, 1, 1_000_000, cluster.getShape().hardware(), settings));
+        shrunk.runUnchecked(() -> {
+            for (String name : List.of("coordinator-3", "coordinator-4")) {
+                shrunk.cluster.retireNode(shrunk.cluster.getNode(name));
+                shrunk.client.sleep(Duration.ofSeconds(20));
+                shrunk.client.runWithRetries("remove", api -> api.removeNode(name, name));
+            }
+            shrunk.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+
+            shrunk.cluster.listNodes(node -> !node.getName().equals("coordinator-0")).forEach(shrunk.cluster::startNode);
+            shrunk.client.sleep(CATCH_UP_DURATION);
+
+            assertThat(shrunk.client.callNode(shrunk.cluster.getNode("worker-0"), api -> api.getNodeStatus()).ready())
+                    .isTrue();
         });
     }
 

@@ -23,8 +23,8 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
     /** Applies the command. A rejected command can only record its rejection. {@code bytes} is this entry's encoding. */
     Transition applyTo(Catalog catalog, byte[] bytes) {
         long historyHash = extendHistoryHash(catalog.historyHash(), bytes);
-        long appenderId = Objects.requireNonNullElse(leaderId, 0L);
-        HistoryPosition position = new HistoryPosition(appenderId, catalog.revision() + 1);
+        HistoryPosition position = createPosition(catalog.revision() + 1);
+        long appenderId = position.leaderId();
         try {
             CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
             long value = command.applyTo(editor);
@@ -37,6 +37,11 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
                     editor.toCatalog(historyHash, appenderId),
                     new CommandResult(position, 0, error.getCode(), String.valueOf(error.getMessage())));
         }
+    }
+
+    /** Returns the position of this entry, given that it creates {@code revision}. */
+    HistoryPosition createPosition(long revision) {
+        return new HistoryPosition(Objects.requireNonNullElse(leaderId, 0L), revision);
     }
 
     static long extendHistoryHash(long historyHash, byte[] entryBytes) {

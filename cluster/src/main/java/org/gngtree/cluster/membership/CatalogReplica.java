@@ -1,5 +1,6 @@
 package org.gngtree.cluster.membership;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,16 @@ final class CatalogReplica {
         return historyMarker.getHistory();
     }
 
+    /** Returns the catalog, unless it belongs to another epoch than {@code epoch}. */
+    synchronized Optional<Catalog> findCatalog(long epoch) {
+        return epoch == getAppliedRevision().epoch() ? Optional.of(getCatalog()) : Optional.empty();
+    }
+
+    /** Runs {@code task} while no snapshot is being loaded, so that it may use the memory of one. */
+    <T> T runWithSnapshotPermit(Supplier<T> task) {
+        return Tasks.runWithPermit(snapshotPermit, task);
+    }
+
     boolean isLoadingSnapshot() {
         return snapshotPermit.availablePermits() == 0;
     }
@@ -63,7 +74,7 @@ final class CatalogReplica {
             installUpdate(epoch, requested, offered);
             return;
         }
-        Tasks.runWithPermit(snapshotPermit, () -> {
+        runWithSnapshotPermit(() -> {
             if (!includesUpdate(epoch, offered)) {
                 CatalogUpdate update = transfer.completeUpdate(offered);
                 installUpdate(epoch, transfer.runCodec(() -> update.decodeBase(requested)), update);

@@ -2,7 +2,6 @@ package org.gngtree.cluster.membership;
 
 import java.time.Duration;
 import org.gngtree.cluster.rpc.RpcMethod;
-import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +24,19 @@ public final class QuorumRead {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private final NodeContext node;
-    private final @Nullable ReplicatedLog log;
+    private final @Nullable QuorumReadService service;
 
-    /** {@code log} is given for a coordinator and null for a worker. */
-    public QuorumRead(NodeContext node, @Nullable ReplicatedLog log) {
+    /** {@code service} is given for a coordinator and null for a worker. */
+    public QuorumRead(NodeContext node, @Nullable QuorumReadService service) {
         this.node = node;
-        this.log = log;
+        this.service = service;
     }
 
     public void start() {
         CatalogClient client = node.catalogClient();
         node.rpc().registerHandler(GET_APPLIED, _ -> client.getReplica().getAppliedRevision());
-        if (log != null) {
-            new QuorumReadService(node, log).start();
+        if (service != null) {
+            service.start();
         }
         node.scheduler().startThread(() -> {
             node.tasks().sleep(START_DELAY);

@@ -1,13 +1,12 @@
 package org.gngtree.cluster.membership;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -19,7 +18,6 @@ import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.SharedAction;
 import org.gngtree.cluster.runtime.Tasks;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,38 +32,33 @@ import org.slf4j.LoggerFactory;
  *       after that revision, no node can have answered from a later version.
  * </ul>
  */
-final class QuorumReadService {
+public final class QuorumReadService {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumReadService.class);
     private static final RpcMethod<Boolean, LogSummary> SUMMARIZE_LOG = RpcMethod.define(
             "catalog.log-summary", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(2), Boolean.class, LogSummary.class);
+    private static final RpcMethod<Boolean, String> GET_NAME = RpcMethod.define(
+            "coordinator.name", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Boolean.class, String.class);
     private static final Duration MAX_LEADER_DELAY = Duration.ofSeconds(1);
     private static final int POLL_CONCURRENCY = 256;
 
     private final NodeContext node;
     private final ReplicatedLog log;
     private final CatalogReplica replica;
+    private final LogReplayer replayer;
     private final SharedAction sharedRead = new SharedAction(this::updateReplica);
-    private final Semaphore replayPermit = new Semaphore(1, true);
-
-    /** A replay takes as long, and as much memory, as loading the catalog. */
-    private volatile @Nullable CachedReplay cachedReplay;
-
     private volatile String lastOutcome = "";
 
-    QuorumReadService(NodeContext node, ReplicatedLog log) {
+    public QuorumReadService(NodeContext node, ReplicatedLog log, Supplier<Catalog> stateMachineCatalog) {
         this.node = node;
         this.log = log;
         this.replica = node.catalogClient().getReplica();
+        this.replayer = new LogReplayer(node.catalogClient(), log, stateMachineCatalog);
     }
 
     void start() {
-        node.rpc().registerHandler(SUMMARIZE_LOG, _ -> replayLog().summary());
+        node.rpc().registerHandler(GET_NAME, _ -> node.getName());
+        node.rpc().registerHandler(SUMMARIZE_LOG, _ -> LogSummary.fromReplay(replayer.summarizeLog()));
         node.rpc().registerHandler(QuorumRead.READ, this::handleRead);
-        node.tasks().repeatWhile("Releasing the replay", () -> true, MAX_LEADER_DELAY, () -> {
-            if (node.catalogClient().hasLeaderContact(MAX_LEADER_DELAY)) {
-                cachedReplay = null;
-            }
-        });
     }
 
     private CatalogGossip.FetchReply handleRead(CatalogGossip.FetchRequest request) {
@@ -90,79 +83,55 @@ final class QuorumReadService {
         }
     }
 
-    /** Avoids a replay that cannot succeed, or that would only compete with the start of a leader. */
+    /** Avoids a replay that would only compete with the start of a leader. The configuration may list former voters. */
     private void checkNoLeaderIsExpected() {
         require(!node.catalogClient().hasLeaderContact(MAX_LEADER_DELAY), "a leader is available");
-        List<String> addresses = node.settings().coordinatorAddresses();
-        int replyCount = callEach(addresses, address -> node.rpc().callAddress(address, QuorumRead.GET_APPLIED, true))
-                .size();
+        List<String> voters = log.listVoters();
+        Collection<String> runningNames = callEach(
+                        node.settings().coordinatorAddresses(), address -> node.rpc().callAddress(address, GET_NAME, true))
+                .values();
+        long runningCount = voters.stream().filter(runningNames::contains).count();
         require(
-                replyCount < addresses.size() && replyCount == addresses.size() / 2 + 1,
-                replyCount + " of " + addresses.size() + " coordinators are running");
+                runningCount < voters.size() && runningCount <= voters.size() / 2 + 1,
+                runningCount + " of " + voters.size() + " coordinators are running");
     }
 
     private void adoptCommittedCatalog() {
-        CachedReplay own = replayLog();
-        long epoch = own.summary().epoch();
-        Catalog end = own.replay().end();
+        LogReplayer.Summary own = replayer.summarizeLog();
+        long epoch = own.computeEpoch();
+        Catalog end = own.outcome().outline();
         require(end.findRequiredRecovery(epoch).isEmpty(), "the coordinators have lost committed commands");
         SortedMap<String, AppliedRevision> appliedByNode = callEach(
                 end.members().keySet(),
                 name -> node.rpc().callNode(end.requireMember(name).descriptor(), QuorumRead.GET_APPLIED, true));
         require(isMajority(appliedByNode.keySet(), end.members().keySet()), "no majority of the nodes is running");
-
-        long committedRevision = appliedByNode.values().stream()
+        long appliedRevision = appliedByNode.values().stream()
                 .filter(applied -> applied.epoch() == epoch)
                 .mapToLong(applied -> applied.position().revision())
                 .max()
                 .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no node has followed epoch " + epoch));
-        Catalog committed = node.catalogClient()
-                .getSnapshotTransfer()
-                .runCodec(() -> own.replay().replayTo(committedRevision));
-        appliedByNode.forEach((name, applied) -> require(
-                applied.permitsCatalog(epoch, committed), "its log lacks a revision that " + name + " has applied"));
 
         SortedMap<String, LogSummary> summaries = callEach(
                 appliedByNode.keySet().stream()
-                        .filter(name -> end.requireMember(name).descriptor().role() == NodeRole.COORDINATOR)
+                        .filter(name -> !name.equals(node.getName())
+                                && end.requireMember(name).descriptor().role() == NodeRole.COORDINATOR)
                         .toList(),
                 name -> node.rpc().callNode(end.requireMember(name).descriptor(), SUMMARIZE_LOG, true));
-        summaries.put(node.getName(), own.summary());
-        summaries.forEach((name, summary) -> {
+        summaries.put(node.getName(), LogSummary.fromReplay(own));
+        long committedRevision = appliedRevision;
+        for (LogSummary summary : summaries.values()) {
             require(
                     summary.voterSets().stream().allMatch(voters -> isMajority(summaries.keySet(), voters)),
                     "no majority of the coordinators has an intact log");
-            require(
-                    summary.epoch() == epoch && committed.includesPosition(summary.lastVersionChange()),
-                    "the log of " + name
-                            + " may hold a later version, of which only a leader can tell whether it is committed");
-        });
-        replica.adoptCatalog(epoch, committed);
-    }
-
-    private CachedReplay replayLog() {
-        return Tasks.runWithPermit(replayPermit, () -> {
-            ReplicatedLog.StoredLog stored = readStoredLog();
-            CachedReplay cached = cachedReplay;
-            if (cached != null && cached.lastTerm() == stored.lastTerm() && cached.lastIndex() == stored.lastIndex()) {
-                return cached;
-            }
-            cachedReplay = null;
-            LogReplay replay = node.catalogClient().getSnapshotTransfer().runCodec(() -> LogReplay.replayLog(stored));
-            var summary = new LogSummary(
-                    stored.lastTerm() / ReplicatedLog.TERMS_PER_EPOCH, stored.voterSets(), replay.lastVersionChange());
-            CachedReplay created = new CachedReplay(stored.lastTerm(), stored.lastIndex(), replay, summary);
-            cachedReplay = created;
-            return created;
-        });
-    }
-
-    private ReplicatedLog.StoredLog readStoredLog() {
-        try {
-            return log.readStoredLog().join();
-        } catch (CompletionException error) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "its log is unusable: " + error.getMessage());
+            require(summary.epoch() == epoch, "the logs of the coordinators belong to different epochs");
+            committedRevision = Math.max(committedRevision, summary.committedRevision());
         }
+        Evidence evidence = new Evidence(epoch, committedRevision, appliedByNode, summaries);
+        // A refusal is repeated every few seconds, so it must not take a replay.
+        evidence.checkCatalog(replica.findCatalog(epoch)
+                .filter(current -> current.revision() >= evidence.committedRevision())
+                .orElse(end));
+        replayer.advanceReplica(epoch, committedRevision, evidence::checkCatalog);
     }
 
     /** Returns the replies of the {@code targets} for which {@code call} succeeds. */
@@ -193,8 +162,31 @@ final class QuorumReadService {
         }
     }
 
-    /** See {@link ReplicatedLog.StoredLog} and {@link LogReplay}. */
-    private record LogSummary(long epoch, List<List<String>> voterSets, HistoryPosition lastVersionChange) {}
+    /** See {@link ReplicatedLog.StoredLog} and {@link LogReplay.Outcome}. */
+    private record LogSummary(
+            long epoch, List<List<String>> voterSets, long committedRevision, HistoryPosition lastVersionChange) {
+        static LogSummary fromReplay(LogReplayer.Summary summary) {
+            LogReplay.Outcome outcome = summary.outcome();
+            return new LogSummary(
+                    summary.computeEpoch(), summary.voterSets(), outcome.committedRevision(), outcome.lastVersionChange());
+        }
+    }
 
-    private record CachedReplay(long lastTerm, long lastIndex, LogReplay replay, LogSummary summary) {}
+    /** The replies of a majority of the nodes and of the voters, by name. */
+    private record Evidence(
+            long epoch,
+            long committedRevision,
+            SortedMap<String, AppliedRevision> appliedByNode,
+            SortedMap<String, LogSummary> summaries) {
+        /** Throws unless the history of {@code catalog} has, up to {@code committedRevision}, all that a node may have served. */
+        void checkCatalog(Catalog catalog) {
+            appliedByNode.forEach((name, applied) -> require(
+                    applied.permitsCatalog(epoch, catalog), "its log lacks a revision that " + name + " has applied"));
+            summaries.forEach((name, summary) -> require(
+                    summary.lastVersionChange().revision() <= committedRevision
+                            && catalog.includesPosition(summary.lastVersionChange()),
+                    "the log of " + name
+                            + " may hold a later version, of which only a leader can tell whether it is committed"));
+        }
+    }
 }

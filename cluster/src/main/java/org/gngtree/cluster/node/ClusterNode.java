@@ -96,7 +96,7 @@ public final class ClusterNode {
         new ChunkRestorer(node, store).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
-        quorumRead = new QuorumRead(node, log);
+        quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(
                 node,

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.node;
 
+import org.gngtree.cluster.membership.QuorumReadService;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -103,6 +104,10 @@ final class Coordinator {
                 (address, message) ->
                         node.tasks().forkTask(() -> node.rpc().callAddress(address, PEER_MESSAGE, message)));
         node.tasks().repeatWhile("Watching the leadership", () -> true, LEADERSHIP_POLL_INTERVAL, this::startNewTerm);
+    }
+
+    QuorumReadService createQuorumReadService() {
+        return new QuorumReadService(node, log, stateMachine::getCatalog);
     }
 
     boolean isLeader() {

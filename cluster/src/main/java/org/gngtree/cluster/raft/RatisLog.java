@@ -1,5 +1,6 @@
 package org.gngtree.cluster.raft;
 
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -86,6 +87,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 ? createNotRunningFailure()
                 : callMember(_ ->
                         CompletableFuture.runAsync(() -> current.addSupersededEpochs(epochs), RatisMember.BACKGROUND));
+    }
+
+    @Override
+    public List<String> listVoters() {
+        MemberStarter current = memberStarter;
+        return current == null || stopped.get() ? List.of() : current.getState().voters();
     }
 
     @Override

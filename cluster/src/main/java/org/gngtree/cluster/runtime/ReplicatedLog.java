@@ -24,6 +24,9 @@ public interface ReplicatedLog {
     /** Durably adds {@code epochs} to {@link #getSupersededEpochs}. The other members learn them from this one. */
     CompletableFuture<Void> addSupersededEpochs(Set<Long> epochs);
 
+    /** Returns the names in the latest configuration of this member's log, even before the member has started. */
+    List<String> listVoters();
+
     /** Returns whether this member takes part in elections. */
     boolean isVoting();
 

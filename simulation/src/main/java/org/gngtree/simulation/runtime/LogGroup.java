@@ -179,9 +179,13 @@ public final class LogGroup {
         return new ReplicatedLog.StoredLog(
                 term,
                 (long) snapshotCount + commands.size(),
-                List.of(List.copyOf(members.keySet())),
+                List.of(listVoters()),
                 snapshot == null ? null : snapshot.getValue(),
                 commands);
+    }
+
+    List<String> listVoters() {
+        return List.copyOf(members.keySet());
     }
 
     private void storeEntries(LogMember member) {

@@ -61,6 +61,11 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
+    public List<String> listVoters() {
+        return group.listVoters();
+    }
+
+    @Override
     public boolean isVoting() {
         return voting;
     }
