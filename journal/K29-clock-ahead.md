@@ -3,24 +3,27 @@
 From the project's own records ([schedules and the wall clock](schedule-clock.md)). A leader whose clock was ahead ran
 future due times early. Once the clock was corrected they were skipped, so rows imported meanwhile were not built.
 
-**Cause.** The catalog recorded the due times that had run, and never ran one again.
+**Cause.** One clock decided, and the catalog never ran a recorded due time again.
 
-**Two promises conflict.** The readings 2, 1, 2 come from a clock that was ahead and is corrected, and equally from one that
-was right and falls behind. The first case needs a second build at 2, so that no build is dropped. The second needs none,
-so that a due time runs once. A leader cannot tell them apart. The median of all nodes' clocks could, but only while most
-clocks are right, which fails on one machine or with one wrong time server. That was not built.
+**Failed attempt.** The record of due times was dropped, and each pass of the leader's clock queued a build. That broke the promise that a due time
+runs once: after a return from the past, and in elections among coordinators with different clocks. It was undone.
 
-**Fix.** A missing build leaves confirmed rows unsearchable, and an extra one only costs time, so the first promise wins.
-The next due time follows the leader's clock in both directions, and each time the clock passes it, a build is queued. The
-record of ranges and its warning are gone; the field stays so that old logs replay. A stored schedule that was skipping due
-times resumes at once. Without a backward jump a due time still runs exactly once, also when the leader fails.
+**Fix.** The record is back, with three rules.
 
-**Cost.** One extra build whenever the leader's clock passes a due time again. That includes the return of a clock from the
-past, and elections among coordinators whose clocks lie on both sides of a due time.
+1. **A minority of the clocks has no effect.** `ClusterClock` polls up to 15 live nodes, and takes the median. In a tie it continues its last reading by the
+   monotonic clock, so a jump of one clock is ignored even with two nodes. Every leader thus reads the same time.
+2. **A due time that has run is skipped unless rows would stay unbuilt.** If most clocks pass it again, it runs again only if the dataset's rows differ
+   from those of the last run, or that run has failed or was cancelled.
+3. **A return from the past repeats nothing.** Clocks that pass the due time again by a jump, as measured against the monotonic clock, were behind. So were clocks that
+   preceded all recorded runs.
 
-The lost half of the old promise, that a due time runs once if only the leader's clock falls behind, is a known issue. Its test is
-`ScheduleTest.runsOnceWhenOnlyTheLeadersClockFallsBehind`.
+**What no rule can decide.** All clocks read 2, are set to 1, and advance to 2 while rows are imported. Either they were ahead, and those rows are owed a build at 2, or
+they are now behind, and 2 has run. Every node observes the same in both histories, on both of its clocks. The build is queued, because the first history is that of a corrected
+clock, and a missing build leaves confirmed rows unsearchable. The same holds if a leader that started with a wrong clock has only one other live node.
 
-**Tests.** `RunPlannerTest.runsTheDueTimesAgainThatRanEarly` and `ScheduleTest.runsEachDueTimeThatTheClocksPassWhenTheyJump`,
-which replace tests that required the skip. The simulation's `schedule-once` now permits a second build only after the log
-has recorded a leader's clock before that due time.
+**Cost.** Up to 14 small calls a second while a schedule exists. A run, and `schedule set`, wait until most of the polled nodes reply or count as down, which takes
+5 s after an election. The timeline has a new optional field.
+
+**Tests.** `ScheduleTest.runsOnceWhenOnlyTheLeadersClockFallsBehind`, `ignoresTheWrongClockOfEachLeader`, `buildsTheRowsThatAnEarlyRunOfAllClocksLacks` and
+`runsOnceWhenAllClocksReturnFromThePastAfterAnImport`, `RunPlannerTest` and `ClusterClockTest`. The assertions of 0.3.0 are restored. The simulation's `schedule-once` permits a second
+build only if the first preceded the due time on the true clock, and the last run lacks a change of the rows or has not committed.

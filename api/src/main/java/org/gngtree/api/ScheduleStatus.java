@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastDueTime the due time for which {@code lastBuild} was queued
  * @param failed whether the most recent run that has finished failed
  * @param overdue whether a run is unfinished {@code overdueAfterSeconds} after its due time
- * @param warning why the stored definition cannot run
+ * @param warning why upcoming due times may not run: the clocks were set back, or the stored definition is invalid
  */
 public record ScheduleStatus(
         String dataset,

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fails leaders and moves their clocks around the due times of a schedule that runs every five minutes. */
 class ScheduleTest {
@@ -83,27 +82,23 @@ class ScheduleTest {
     }
 
     @Test
-    void runsEachDueTimeThatTheClocksPassWhenTheyJump() {
+    void neitherRepeatsNorSuppressesRunsWhenAllClocksJump() {
         runWithSchedule(dueTime -> {
             sleepUntil(dueTime.plus(RECOVERY_TIME));
             jumpClocks(Duration.ofDays(400));
             jumpClocks(Duration.ofDays(-400));
             jumpClocks(PERIOD);
-            assertThat(schedule.getStatus().nextDueTime()).isEqualTo(dueTime.plus(PERIOD));
+            assertThat(schedule.getStatus().warning()).contains(dueTime.plus(PERIOD) + " is skipped");
             sleepUntil(dueTime.plus(PERIOD.multipliedBy(2)).plus(RECOVERY_TIME));
             assertCommittedRuns(
                     dueTime,
                     dueTime.plus(Duration.ofDays(400)),
-                    // The return from the past, and then the early and the punctual run.
-                    dueTime,
-                    dueTime.plus(PERIOD),
                     dueTime.plus(PERIOD),
                     dueTime.plus(PERIOD.multipliedBy(2)));
         });
     }
 
     @Test
-    @ExpectedToFail("K29: a due time runs again after the leader's clock alone was behind")
     void runsOnceWhenOnlyTheLeadersClockFallsBehind() {
         runWithSchedule(dueTime -> {
             sleepUntil(dueTime.plus(RECOVERY_TIME));
@@ -111,6 +106,45 @@ class ScheduleTest {
                 getLeader().getMachine().setWallClockOffset(offsetMillis);
                 scripted.client.sleep(RECOVERY_TIME);
             }
+            assertCommittedRuns(dueTime);
+        });
+    }
+
+    /** The clock stays wrong while the rows change and two due times pass. */
+    @ParameterizedTest
+    @ValueSource(ints = {-400, -3, 3, 400})
+    void ignoresTheWrongClockOfEachLeader(int offsetMinutes) {
+        runWithSchedule(dueTime -> {
+            for (int index = 0; index < 2; index++) {
+                getLeader().getMachine().setWallClockOffset(Duration.ofMinutes(offsetMinutes).toMillis());
+                sleepUntil(dueTime.plus(PERIOD.multipliedBy(index)).minus(RECOVERY_TIME));
+                assertThat(schedule.listDueTimes()).hasSize(index);
+                scripted.importer.appendRows(100);
+                sleepUntil(dueTime.plus(PERIOD.multipliedBy(index)).plus(RECOVERY_TIME));
+                cluster.getLogGroup().deposeLeader();
+                scripted.client.sleep(RECOVERY_TIME);
+            }
+            cluster.getNodes().forEach(node -> node.getMachine().setWallClockOffset(0));
+            assertCommittedRuns(dueTime, dueTime.plus(PERIOD));
+        });
+    }
+
+    @Test
+    void buildsTheRowsThatAnEarlyRunOfAllClocksLacks() {
+        runWithSchedule(dueTime -> {
+            jumpClocks(PERIOD);
+            scripted.importer.appendRows(100);
+            sleepUntil(dueTime.plus(RECOVERY_TIME));
+            assertCommittedRuns(dueTime, dueTime);
+        });
+    }
+
+    @Test
+    void runsOnceWhenAllClocksReturnFromThePastAfterAnImport() {
+        runWithSchedule(dueTime -> {
+            sleepUntil(dueTime.plus(RECOVERY_TIME));
+            scripted.importer.appendRows(100);
+            jumpClocks(PERIOD.negated());
             assertCommittedRuns(dueTime);
         });
     }

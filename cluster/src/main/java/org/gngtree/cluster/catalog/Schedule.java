@@ -23,11 +23,16 @@ public record Schedule(
     }
 
     /**
-     * The due time that runs next.
+     * Which due times have run, and which one runs next.
      *
-     * @param completedRanges the due times that have run, in entries and snapshots up to catalog format 4; unused
+     * @param completedRanges series of consecutive due times that have run, the most recently extended one last
+     * @param recheckEpochMillis while the clock is behind a due time that has run, the first due time after the clock
      */
-    public record Timeline(long nextDueEpochMillis, List<Range> completedRanges) {}
+    public record Timeline(long nextDueEpochMillis, List<Range> completedRanges, @Nullable Long recheckEpochMillis) {
+        public Timeline(long nextDueEpochMillis, List<Range> completedRanges) {
+            this(nextDueEpochMillis, completedRanges, null);
+        }
+    }
 
     /** The due times from {@code firstEpochMillis} to {@code lastEpochMillis}, inclusive. */
     public record Range(long firstEpochMillis, long lastEpochMillis) {}

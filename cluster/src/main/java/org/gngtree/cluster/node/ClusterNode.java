@@ -1,5 +1,6 @@
 package org.gngtree.cluster.node;
 
+import org.gngtree.cluster.schedule.ClusterClock;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,7 @@ public final class ClusterNode {
         new ChunkRestorer(node, store).registerHandlers();
 
         new SearchService(node, store, shards, manifests, rows).registerHandlers();
+        ClusterClock.registerHandler(node);
         quorumRead = new QuorumRead(node, coordinator == null ? null : coordinator.createQuorumReadService());
         queryCounters = new QueryCounters(self.name());
         api = new NodeApi(

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.node;
 
+import org.gngtree.cluster.schedule.ClusterClock;
 import org.gngtree.cluster.membership.QuorumReadService;
 import java.time.Duration;
 import java.util.Objects;
@@ -81,7 +82,7 @@ final class Coordinator {
         registerLeaderHandler(
                 Schedules.SET,
                 (leadership, request) -> leadership.appendCommand(
-                        request.createCommand(node.scheduler().getEpochMillis())));
+                        request.createCommand(new ClusterClock(node, leadership).readTime().epochMillis())));
         registerLeaderHandler(
                 LeaderMethods.GET_STATUS,
                 (leadership, _) -> ClusterInspector.describeCluster(node, leadership, replicator));
@@ -182,7 +183,7 @@ final class Coordinator {
                 "Scheduling builds",
                 isCurrent,
                 Duration.ofSeconds(1),
-                new ScheduleRunner(node.scheduler(), leadership)::advanceSchedules);
+                new ScheduleRunner(node, leadership)::advanceSchedules);
         node.scheduler().startThread(() -> {
             tasks.sleep(AgeHistory.INTERVAL);
             tasks.repeatWhile(

@@ -1,60 +1,100 @@
 package org.gngtree.cluster.schedule;
 
+import org.jspecify.annotations.Nullable;
+import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.catalog.Chunk;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.api.BuildState;
+import java.util.Objects;
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.time.Duration;
 import java.time.Instant;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Schedule;
 import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.cluster.membership.Leadership;
-import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Queues the builds of schedules. It runs on the leader and keeps no state outside the catalog. */
+/** Queues the builds of schedules by the {@link ClusterClock}. One thread of the leader runs it. */
 public final class ScheduleRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ScheduleRunner.class);
 
-    private final Scheduler scheduler;
-    private final Leadership leadership;
+    /** Exceeds the error of two readings. */
+    private static final Duration MIN_JUMP = ClusterClock.POLL_TIMEOUT.multipliedBy(3);
 
-    public ScheduleRunner(Scheduler scheduler, Leadership leadership) {
-        this.scheduler = scheduler;
+    private final NodeContext node;
+    private final Leadership leadership;
+    private final ClusterClock clock;
+
+    /** For each dataset, the offset of the clock when its schedule was last up to date. */
+    private final Map<String, Long> clockOffsetsMillis = new HashMap<>();
+
+    public ScheduleRunner(NodeContext node, Leadership leadership) {
+        this.node = node;
         this.leadership = leadership;
+        this.clock = new ClusterClock(node, leadership);
     }
 
-    /** Brings every schedule up to the wall clock. */
+    /** Brings every schedule up to the clock. */
     public void advanceSchedules() {
         Catalog catalog = leadership.getCatalog();
-        for (Dataset dataset : catalog.datasets().values()) {
-            Schedule schedule = dataset.schedule();
-            if (schedule != null) {
-                Tasks.tryAction(
-                        "Scheduling " + dataset.name(), () -> advanceSchedule(catalog, dataset.name(), schedule));
-            }
+        List<Dataset> datasets = catalog.datasets().values().stream()
+                .filter(dataset -> dataset.schedule() != null)
+                .toList();
+        clockOffsetsMillis.keySet().retainAll(catalog.datasets().keySet());
+        if (datasets.isEmpty()) {
+            return;
+        }
+        ClusterClock.Reading now = clock.readTime();
+        long offsetMillis = now.offsetMillis();
+        for (Dataset dataset : datasets) {
+            Tasks.tryAction("Scheduling " + dataset.name(), () -> {
+                long jumpMillis = offsetMillis - clockOffsetsMillis.getOrDefault(dataset.name(), offsetMillis);
+                advanceSchedule(catalog, dataset, now.epochMillis(), jumpMillis > MIN_JUMP.toMillis());
+                clockOffsetsMillis.put(dataset.name(), offsetMillis);
+            });
         }
     }
 
-    private void advanceSchedule(Catalog catalog, String dataset, Schedule schedule) {
-        long now = scheduler.getEpochMillis();
-        RunPlanner.Step step = new RunPlanner(schedule.definition()).planStep(schedule.timeline(), now);
+    /** A clock that went back and now jumps ahead was behind, so the runs that it passes again were not early. */
+    private void advanceSchedule(Catalog catalog, Dataset dataset, long now, boolean hasJumpedAhead) {
+        Schedule schedule = Objects.requireNonNull(dataset.schedule());
+        RunPlanner.Step step = new RunPlanner(schedule.definition())
+                .planStep(schedule.timeline(), now, () -> !hasJumpedAhead && !coversInput(catalog, dataset, schedule.lastRun()));
         Long due = step.dueEpochMillis();
         // A run waits for its predecessor, so that a stalled cluster accumulates no queue.
         boolean isDeferred = due != null
                 && schedule.lastRun() != null
                 && catalog.isOwnerActive(schedule.lastRun().buildId());
-        if (isDeferred
-                || step.timeline().nextDueEpochMillis() == schedule.timeline().nextDueEpochMillis()) {
+        if (isDeferred || (due == null && step.timeline().equals(schedule.timeline()))) {
             return;
         }
-        leadership.commitCommand(
-                new ScheduleCommands.AdvanceSchedule(dataset, schedule.revision(), step.timeline(), due, now));
+        leadership.commitCommand(new ScheduleCommands.AdvanceSchedule(
+                dataset.name(), schedule.revision(), step.timeline(), due, node.scheduler().getEpochMillis()));
         if (due == null) {
             LOG.warn(
-                    "The wall clock jumped to {}; the next build of {} is due at {}",
+                    "The nodes' clocks have jumped, and read {}; the next build of {} is due at {}",
                     Instant.ofEpochMilli(now),
-                    dataset,
+                    dataset.name(),
                     Instant.ofEpochMilli(step.timeline().nextDueEpochMillis()));
         }
+    }
+
+    /** Returns whether {@code run} has built, or is building, the present rows of {@code dataset}. */
+    private static boolean coversInput(Catalog catalog, Dataset dataset, Schedule.@Nullable Run run) {
+        if (run == null) {
+            return false;
+        }
+        Build build = catalog.requireBuild(run.buildId());
+        List<Chunk> chunks = dataset.input().listChunks(run.buildId());
+        // A removed file leaves the catalog once no version has it, which only the row count shows.
+        return (!build.state().isFinal() || build.state() == BuildState.COMMITTED)
+                && chunks.equals(dataset.input().listChunks(catalog.lastId() + 1))
+                && chunks.stream().mapToLong(Chunk::rowCount).sum() == build.specification().rowCount();
     }
 }

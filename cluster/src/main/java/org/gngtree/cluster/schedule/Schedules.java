@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between the API's records and the catalog's schedules. */
 public final class Schedules {
-    /** The leader creates the timeline, because only its clock runs the schedule. */
+    /** The leader creates the timeline, from the {@link ClusterClock}. */
     public static final RpcMethod<LeaderRequest<SetRequest>, CommandResult> SET = LeaderRequest.defineMethod(
             "leader.set-schedule", Duration.ofSeconds(10), SetRequest.class, CommandResult.class);
 
@@ -98,8 +98,11 @@ public final class Schedules {
     /** An invalid stored definition, such as a time zone that this JDK lacks, must not fail the list of all schedules. */
     private static @Nullable String findWarning(Schedule schedule, long nowEpochMillis) {
         try {
-            new RunPlanner(schedule.definition()).createTimeline(nowEpochMillis);
-            return null;
+            return new RunPlanner(schedule.definition())
+                    .findSkippedTime(schedule.timeline(), nowEpochMillis)
+                    .map(skipped -> "the due time " + skipped + " is skipped if the last run has the dataset's rows by then,"
+                            + " because the clocks have passed it before")
+                    .orElse(null);
         } catch (ApiException error) {
             return "the schedule does not run until it is set again: " + error.getMessage();
         }

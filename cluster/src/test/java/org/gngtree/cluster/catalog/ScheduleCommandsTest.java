@@ -86,6 +86,14 @@ class ScheduleCommandsTest {
     }
 
     @Test
+    void warnsWhileTheClockPrecedesADueTimeThatHasRun() {
+        queueRun(1);
+
+        assertThat(getStatus(HOUR_MILLIS - 1).warning()).contains("1970-01-01T01:00:00Z is skipped");
+        assertThat(getStatus(HOUR_MILLIS).warning()).isNull();
+    }
+
+    @Test
     void listsAStoredScheduleThatMatchesNoDateWithAWarning() {
         fixture.applyCommand(new ScheduleCommands.SetSchedule(
                 fixture.createKey(),

@@ -1,11 +1,14 @@
 package org.gngtree.simulation.check;
 
+import org.gngtree.cluster.catalog.DatasetInput;
+import org.gngtree.cluster.catalog.Build;
+import org.gngtree.api.BuildState;
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
@@ -15,8 +18,8 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 
 /**
- * Watches the committed log for the builds that a schedule queues. A due time must not have a second one, unless a
- * leader's clock has been before it since the first.
+ * Watches the committed log for the builds that a schedule queues, and checks that each due time has at most one. A build
+ * that preceded its due time on the true clock does not count if it has failed, or lacks a later change of the rows.
  */
 public final class ScheduleMonitor implements ClusterListener {
     private final SimulatedCluster cluster;
@@ -24,10 +27,8 @@ public final class ScheduleMonitor implements ClusterListener {
     private final DatasetHistory dataset;
     private final BuildRequest request;
     private final List<Instant> dueTimes = new ArrayList<>();
-
-    /** The due times that have run, and that no later reading of a leader's clock has preceded. */
-    private final Set<Instant> passedDueTimes = new HashSet<>();
-
+    private final Set<Instant> earlyDueTimes = new HashSet<>();
+    private long lastRunBuildId;
     private long lastId;
 
     /** Creates a monitor for a schedule of {@code dataset} that builds with {@code request}. */
@@ -48,26 +49,20 @@ public final class ScheduleMonitor implements ClusterListener {
     @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
         Catalog catalog = cluster.getCommittedCatalog();
-        if (!committed && command instanceof ScheduleCommands.AdvanceSchedule advance) {
-            long leaderEpochMillis = leader.getMachine().getProcess().getEpochMillis();
-            Long dueEpochMillis = advance.dueEpochMillis();
-            cluster.getTrace()
-                    .require(
-                            dueEpochMillis == null || dueEpochMillis <= leaderEpochMillis,
-                            "schedule-once",
-                            () -> advance + " precedes its due time on the leader's clock");
-            passedDueTimes.removeIf(Instant.ofEpochMilli(leaderEpochMillis)::isBefore);
-        }
         if (catalog.lastId() > lastId
                 && command instanceof ScheduleCommands.AdvanceSchedule advance
                 && advance.dataset().equals(dataset.getName())) {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
             cluster.getTrace()
                     .require(
-                            passedDueTimes.add(dueTime),
+                            !dueTimes.contains(dueTime) || (earlyDueTimes.remove(dueTime) && isLastRunOutdated(catalog)),
                             "schedule-once",
                             () -> dueTime + " runs again after " + dueTimes);
             dueTimes.add(dueTime);
+            if (cluster.getClientProcess().getEpochMillis() < dueTime.toEpochMilli()) {
+                earlyDueTimes.add(dueTime);
+            }
+            lastRunBuildId = catalog.lastId();
             buildHistory.recordSubmission(
                     dataset,
                     request,
@@ -76,5 +71,13 @@ public final class ScheduleMonitor implements ClusterListener {
             cluster.getTrace().incrementCounter("scheduled builds");
         }
         lastId = catalog.lastId();
+    }
+
+    private boolean isLastRunOutdated(Catalog catalog) {
+        Build lastRun = catalog.requireBuild(lastRunBuildId);
+        DatasetInput input = catalog.requireDataset(dataset.getName()).input();
+        return lastRun.state() != BuildState.COMMITTED
+                || lastRun.specification().rowCount() != catalog.requireBuild(catalog.lastId()).specification().rowCount()
+                || !input.listChunks(lastRunBuildId).equals(input.listChunks(catalog.lastId()));
     }
 }
