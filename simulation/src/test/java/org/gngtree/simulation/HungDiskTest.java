@@ -9,15 +9,12 @@ import org.junit.jupiter.api.Test;
 
 /** The disk of a running worker stops completing operations, without reporting an error. */
 class HungDiskTest {
-    /** An operation of 1 ms then takes about 17 minutes. */
-    private static final int SLOWDOWN = 1_000_000;
-
     private final ScriptedCluster scripted = new ScriptedCluster();
 
     @Test
     void buildAvoidsTheWorker() {
         scripted.runScenario(() -> {
-            hangDiskOfChunkHolder();
+            createChunkHolder().getMachine().hangDisk();
             scripted.client.sleep(Duration.ofSeconds(45));
 
             long buildId = scripted.builds.submitBuild(scripted.dataset);
@@ -30,23 +27,21 @@ class HungDiskTest {
     @Test
     void replicaIsRecreatedAndTheWorkerRejoinsWhenItsDiskResponds() {
         scripted.runScenario(() -> {
-            SimulatedNode holder = hangDiskOfChunkHolder();
+            SimulatedNode holder = createChunkHolder();
+            Runnable resumeDisk = holder.getMachine().hangDisk();
             scripted.client.sleep(Duration.ofMinutes(3));
 
             assertThat(scripted.findFirstChunk().replicas()).hasSize(3).doesNotContain(holder.getName());
 
-            holder.getMachine().setDiskSlowdown(1);
-            scripted.client.sleep(Duration.ofHours(1));
+            resumeDisk.run();
             scripted.convergence.awaitNodes();
             scripted.convergence.awaitStorage();
         });
     }
 
-    private SimulatedNode hangDiskOfChunkHolder() {
+    private SimulatedNode createChunkHolder() {
         scripted.importer.uploadFiles(1000, false);
         scripted.convergence.awaitStorage();
-        SimulatedNode holder = scripted.listHolders(scripted.findFirstChunk()).getFirst();
-        holder.getMachine().setDiskSlowdown(SLOWDOWN);
-        return holder;
+        return scripted.listHolders(scripted.findFirstChunk()).getFirst();
     }
 }

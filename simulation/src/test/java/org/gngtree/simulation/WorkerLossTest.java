@@ -22,7 +22,9 @@ class WorkerLossTest {
     private static final int WORKER_COUNT = 40;
     private static final int ROW_COUNT = 24_000;
     private static final int QUERY_COUNT = 50;
-    private static final List<String> LOST_WORKERS = List.of("worker-3", "worker-23");
+    private static final int QUERIES_PER_PAIR = 15;
+    private static final int PAIR_COUNT = WORKER_COUNT / 2;
+    private static final int LOST_PAIR_INDEX = 3;
 
     private final RowFileScenario scenario = new RowFileScenario(16, WORKER_COUNT);
     private final ScriptedCluster scripted = scenario.scripted;
@@ -37,16 +39,22 @@ class WorkerLossTest {
         runAfterFirstBuild(() -> {
             cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
 
+            // The calls for one pair depend on which shards it has built, so each worker is lost once.
+            int callCount = 0;
+            for (int index = 0; index < PAIR_COUNT; index++) {
+                List<String> pair = listPair(index);
+                if (index != LOST_PAIR_INDEX) {
+                    pair.forEach(name -> cluster.getNode(name).getMachine().getProcess().pauseProcess());
+                    callCount += countRowCalls(index);
+                    pair.forEach(name -> cluster.getNode(name).getMachine().getProcess().resumeProcess());
+                }
+            }
             cutPower();
-            sendQueries(QueryPlan.FanOut.DIRECT);
-            scripted.client.sleep(Duration.ofSeconds(10));
-            messages.clear();
-            sendQueries(QueryPlan.FanOut.DIRECT);
+            sendQueries(QueryPlan.FanOut.DIRECT, 0, QUERY_COUNT);
+            callCount += countRowCalls(LOST_PAIR_INDEX);
 
-            assertThat(listMessages("rows.measure", /* isReply= */ false))
-                    .hasSizeBetween(1, 6 * QUERY_COUNT)
-                    .allMatch(message -> message.source.equals("coordinator-0"));
-            sendQueries(QueryPlan.FanOut.RELAY);
+            assertThat(callCount).isLessThanOrEqualTo(6 * QUERIES_PER_PAIR * PAIR_COUNT);
+            sendQueries(QueryPlan.FanOut.RELAY, 0, QUERY_COUNT);
         });
     }
 
@@ -87,6 +95,16 @@ class WorkerLossTest {
         });
     }
 
+    /** Waits until the leader has noticed the loss, and returns the row calls of the queries. */
+    private int countRowCalls(int pairIndex) {
+        scripted.client.sleep(Duration.ofSeconds(10));
+        messages.clear();
+        sendQueries(QueryPlan.FanOut.DIRECT, pairIndex * QUERIES_PER_PAIR, QUERIES_PER_PAIR);
+        List<Message> calls = listMessages("rows.measure", /* isReply= */ false);
+        assertThat(calls).isNotEmpty().allMatch(message -> message.source.equals("coordinator-0"));
+        return calls.size();
+    }
+
     private void checkSecondReplicas(SimulatedNode builder) {
         List<String> substitutes = IntStream.range(0, scenario.getVersion().shardCount())
                 .mapToObj(shard -> scenario.getIndexBlob(shard).replicas())
@@ -96,12 +114,16 @@ class WorkerLossTest {
         assertThat(substitutes.stream().distinct()).hasSizeGreaterThanOrEqualTo(Math.min(6, substitutes.size() - 1));
     }
 
-    private void cutPower() {
-        LOST_WORKERS.forEach(name -> cluster.getNode(name).getMachine().cutPower());
+    private static List<String> listPair(int pairIndex) {
+        return List.of("worker-" + pairIndex, "worker-" + (pairIndex + PAIR_COUNT));
     }
 
-    private void sendQueries(QueryPlan.FanOut fanOut) {
-        for (int id = 0; id < QUERY_COUNT; id++) {
+    private void cutPower() {
+        listPair(LOST_PAIR_INDEX).forEach(name -> cluster.getNode(name).getMachine().cutPower());
+    }
+
+    private void sendQueries(QueryPlan.FanOut fanOut, int firstId, int queryCount) {
+        for (int id = firstId; id < firstId + queryCount; id++) {
             QueryRequest request = QueryRequest.createKnn(scripted.dataset.getRow(id), 100);
             scenario.requireAnswer(cluster.getNode("coordinator-0"), request.withPlan(new QueryPlan(fanOut, null)));
         }

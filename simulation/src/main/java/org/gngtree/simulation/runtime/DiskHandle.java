@@ -87,6 +87,7 @@ final class DiskHandle implements Disk {
     }
 
     private void waitForDevice() {
+        process.getMachine().awaitDisk();
         process.sleepNanos(process.getMachine().drawWorkNanos(Scheduler.WorkClass.DISK));
     }
 

@@ -1,5 +1,6 @@
 package org.gngtree.simulation.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Scheduler;
 
 /** A host with a wall clock, a disk and at most one live process. */
@@ -13,6 +14,7 @@ public final class Machine {
     private SimulatedProcess process;
     private boolean poweredOn = true;
     private long wallClockOffsetMillis;
+    private CompletableFuture<Void> diskResponse = CompletableFuture.completedFuture(null);
     private int diskSlowdown = 1;
     private int searchSlowdown = 1;
     private int backgroundSlowdown = 1;
@@ -80,6 +82,17 @@ public final class Machine {
     /** Multiplies the duration of disk work and of fsync by {@code factor}. */
     public void setDiskSlowdown(int factor) {
         diskSlowdown = factor;
+    }
+
+    /** Blocks all new disk work until the returned action runs. */
+    public Runnable hangDisk() {
+        CompletableFuture<Void> response = new CompletableFuture<>();
+        diskResponse = response;
+        return () -> response.complete(null);
+    }
+
+    void awaitDisk() {
+        diskResponse.join();
     }
 
     public void setBackgroundSlowdown(int factor) {

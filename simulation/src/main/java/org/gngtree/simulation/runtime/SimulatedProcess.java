@@ -136,6 +136,9 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public <T> T runWork(WorkClass workClass, Work<T> work) {
+        if (workClass == WorkClass.DISK) {
+            machine.awaitDisk();
+        }
         long typicalNanos = machine.drawWorkNanos(workClass);
         sleepForWork(typicalNanos);
         try {
