@@ -1,6 +1,6 @@
 # Schedules and the wall clock
 
-Release 0.4.0 replaced the set of due times below with the second row of the table; see [K29](K29-clock-ahead.md).
+Release 0.4.0 keeps the set of due times below, but reads the median of several clocks, and repeats an early run that lacks rows; see [K29](K29-clock-ahead.md).
 
 A schedule is the only logic that depends on wall clock time. The simulation moves a node's clock by up to 400 days in
 either direction, and the leader cannot tell a jump ahead from an outage.

@@ -3,23 +3,23 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.gngtree.simulation.cluster.NodeFactory;
-import org.gngtree.simulation.cluster.ClusterShape;
-import org.gngtree.cluster.config.ClusterSettings;
-import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildRequest;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterListener;
+import org.gngtree.simulation.cluster.ClusterShape;
+import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
@@ -78,10 +78,14 @@ class QuorumReadTest {
             }
             shrunk.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
 
-            shrunk.cluster.listNodes(node -> !node.getName().equals("coordinator-0")).forEach(shrunk.cluster::startNode);
+            shrunk.cluster
+                    .listNodes(node -> !node.getName().equals("coordinator-0"))
+                    .forEach(shrunk.cluster::startNode);
             shrunk.client.sleep(CATCH_UP_DURATION);
 
-            assertThat(shrunk.client.callNode(shrunk.cluster.getNode("worker-0"), api -> api.getNodeStatus()).ready())
+            assertThat(shrunk.client
+                            .callNode(shrunk.cluster.getNode("worker-0"), api -> api.getNodeStatus())
+                            .ready())
                     .isTrue();
         });
     }

@@ -116,7 +116,9 @@ class ScheduleTest {
     void ignoresTheWrongClockOfEachLeader(int offsetMinutes) {
         runWithSchedule(dueTime -> {
             for (int index = 0; index < 2; index++) {
-                getLeader().getMachine().setWallClockOffset(Duration.ofMinutes(offsetMinutes).toMillis());
+                getLeader()
+                        .getMachine()
+                        .setWallClockOffset(Duration.ofMinutes(offsetMinutes).toMillis());
                 sleepUntil(dueTime.plus(PERIOD.multipliedBy(index)).minus(RECOVERY_TIME));
                 assertThat(schedule.listDueTimes()).hasSize(index);
                 scripted.importer.appendRows(100);

@@ -44,9 +44,11 @@ class WorkerLossTest {
             for (int index = 0; index < PAIR_COUNT; index++) {
                 List<String> pair = listPair(index);
                 if (index != LOST_PAIR_INDEX) {
-                    pair.forEach(name -> cluster.getNode(name).getMachine().getProcess().pauseProcess());
+                    pair.forEach(name ->
+                            cluster.getNode(name).getMachine().getProcess().pauseProcess());
                     callCount += countRowCalls(index);
-                    pair.forEach(name -> cluster.getNode(name).getMachine().getProcess().resumeProcess());
+                    pair.forEach(name ->
+                            cluster.getNode(name).getMachine().getProcess().resumeProcess());
                 }
             }
             cutPower();
@@ -119,7 +121,8 @@ class WorkerLossTest {
     }
 
     private void cutPower() {
-        listPair(LOST_PAIR_INDEX).forEach(name -> cluster.getNode(name).getMachine().cutPower());
+        listPair(LOST_PAIR_INDEX)
+                .forEach(name -> cluster.getNode(name).getMachine().cutPower());
     }
 
     private void sendQueries(QueryPlan.FanOut fanOut, int firstId, int queryCount) {

@@ -35,7 +35,8 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
         List<byte[]> entries = listEntries(log);
         LogReplay latest = null;
         for (Catalog catalog : committedCatalogs) {
-            if (catalog.revision() < snapshotRevision || (latest != null && latest.base.revision() >= catalog.revision())) {
+            if (catalog.revision() < snapshotRevision
+                    || (latest != null && latest.base.revision() >= catalog.revision())) {
                 continue;
             }
             int appliedCount = (int) Math.min(entries.size(), catalog.revision() - snapshotRevision);

@@ -28,7 +28,10 @@ public record Schedule(
      * @param completedRanges series of consecutive due times that have run, the most recently extended one last
      * @param recheckEpochMillis while the clock is behind a due time that has run, the first due time after the clock
      */
-    public record Timeline(long nextDueEpochMillis, List<Range> completedRanges, @Nullable Long recheckEpochMillis) {
+    public record Timeline(
+            long nextDueEpochMillis,
+            List<Range> completedRanges,
+            @Nullable Long recheckEpochMillis) {
         public Timeline(long nextDueEpochMillis, List<Range> completedRanges) {
             this(nextDueEpochMillis, completedRanges, null);
         }

@@ -40,7 +40,9 @@ final class LogReplayer {
         return replica.runWithSnapshotPermit(() -> {
             ReplicatedLog.StoredLog stored = readStoredLog();
             Summary summary = cachedSummary;
-            if (summary == null || summary.lastTerm() != stored.lastTerm() || summary.lastIndex() != stored.lastIndex()) {
+            if (summary == null
+                    || summary.lastTerm() != stored.lastTerm()
+                    || summary.lastIndex() != stored.lastIndex()) {
                 summary = new Summary(
                         stored.lastTerm(),
                         stored.lastIndex(),
@@ -71,8 +73,8 @@ final class LogReplayer {
                         Stream.of(applied))
                 .filter(catalog -> catalog.revision() > 0)
                 .toList();
-        return transfer.runCodec(() -> action.apply(LogReplay.continueCatalog(stored, loadedCatalogs)
-                .orElseGet(() -> {
+        return transfer.runCodec(() ->
+                action.apply(LogReplay.continueCatalog(stored, loadedCatalogs).orElseGet(() -> {
                     if (applied.revision() > 0) {
                         throw new ApiException(ErrorCode.UNAVAILABLE, "it is loading a snapshot");
                     }

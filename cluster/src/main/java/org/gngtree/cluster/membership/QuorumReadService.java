@@ -1,6 +1,5 @@
 package org.gngtree.cluster.membership;
 
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -88,7 +88,8 @@ public final class QuorumReadService {
         require(!node.catalogClient().hasLeaderContact(MAX_LEADER_DELAY), "a leader is available");
         List<String> voters = log.listVoters();
         Collection<String> runningNames = callEach(
-                        node.settings().coordinatorAddresses(), address -> node.rpc().callAddress(address, GET_NAME, true))
+                        node.settings().coordinatorAddresses(),
+                        address -> node.rpc().callAddress(address, GET_NAME, true))
                 .values();
         long runningCount = voters.stream().filter(runningNames::contains).count();
         require(
@@ -168,7 +169,10 @@ public final class QuorumReadService {
         static LogSummary fromReplay(LogReplayer.Summary summary) {
             LogReplay.Outcome outcome = summary.outcome();
             return new LogSummary(
-                    summary.computeEpoch(), summary.voterSets(), outcome.committedRevision(), outcome.lastVersionChange());
+                    summary.computeEpoch(),
+                    summary.voterSets(),
+                    outcome.committedRevision(),
+                    outcome.lastVersionChange());
         }
     }
 

@@ -1,7 +1,5 @@
 package org.gngtree.cluster.node;
 
-import org.gngtree.cluster.schedule.ClusterClock;
-import org.gngtree.cluster.membership.QuorumReadService;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -21,12 +19,14 @@ import org.gngtree.cluster.membership.LeaderMethods;
 import org.gngtree.cluster.membership.LeaderRequest;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
+import org.gngtree.cluster.membership.QuorumReadService;
 import org.gngtree.cluster.migration.ShardMigration;
 import org.gngtree.cluster.monitor.ClusterInspector;
 import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.cluster.schedule.ClusterClock;
 import org.gngtree.cluster.schedule.ScheduleRunner;
 import org.gngtree.cluster.schedule.Schedules;
 import org.gngtree.cluster.storage.BlobReplicator;
@@ -81,8 +81,8 @@ final class Coordinator {
         registerLeaderHandler(LeaderMethods.REMOVE_NODE, Leadership::removeNode);
         registerLeaderHandler(
                 Schedules.SET,
-                (leadership, request) -> leadership.appendCommand(
-                        request.createCommand(new ClusterClock(node, leadership).readTime().epochMillis())));
+                (leadership, request) -> leadership.appendCommand(request.createCommand(
+                        new ClusterClock(node, leadership).readTime().epochMillis())));
         registerLeaderHandler(
                 LeaderMethods.GET_STATUS,
                 (leadership, _) -> ClusterInspector.describeCluster(node, leadership, replicator));

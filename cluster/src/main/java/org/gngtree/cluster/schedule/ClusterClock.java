@@ -1,11 +1,10 @@
 package org.gngtree.cluster.schedule;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -14,6 +13,7 @@ import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.membership.Leadership;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that runs the schedules: the median of the live nodes' wall clocks, which a minority of wrong ones cannot move. If

@@ -1,10 +1,10 @@
 package org.gngtree.cluster.schedule;
 
-import java.util.function.BooleanSupplier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.gngtree.cluster.catalog.Schedule;
 import org.jspecify.annotations.Nullable;
 

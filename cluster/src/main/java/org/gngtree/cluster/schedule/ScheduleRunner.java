@@ -1,22 +1,22 @@
 package org.gngtree.cluster.schedule;
 
-import org.jspecify.annotations.Nullable;
-import org.gngtree.cluster.membership.NodeContext;
-import org.gngtree.cluster.catalog.Chunk;
-import org.gngtree.cluster.catalog.Build;
-import org.gngtree.api.BuildState;
-import java.util.Objects;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gngtree.api.BuildState;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
+import org.gngtree.cluster.catalog.Chunk;
 import org.gngtree.cluster.catalog.Dataset;
 import org.gngtree.cluster.catalog.Schedule;
 import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.cluster.membership.Leadership;
+import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +65,10 @@ public final class ScheduleRunner {
     private void advanceSchedule(Catalog catalog, Dataset dataset, long now, boolean hasJumpedAhead) {
         Schedule schedule = Objects.requireNonNull(dataset.schedule());
         RunPlanner.Step step = new RunPlanner(schedule.definition())
-                .planStep(schedule.timeline(), now, () -> !hasJumpedAhead && !coversInput(catalog, dataset, schedule.lastRun()));
+                .planStep(
+                        schedule.timeline(),
+                        now,
+                        () -> !hasJumpedAhead && !coversInput(catalog, dataset, schedule.lastRun()));
         Long due = step.dueEpochMillis();
         // A run waits for its predecessor, so that a stalled cluster accumulates no queue.
         boolean isDeferred = due != null
@@ -75,7 +78,11 @@ public final class ScheduleRunner {
             return;
         }
         leadership.commitCommand(new ScheduleCommands.AdvanceSchedule(
-                dataset.name(), schedule.revision(), step.timeline(), due, node.scheduler().getEpochMillis()));
+                dataset.name(),
+                schedule.revision(),
+                step.timeline(),
+                due,
+                node.scheduler().getEpochMillis()));
         if (due == null) {
             LOG.warn(
                     "The nodes' clocks have jumped, and read {}; the next build of {} is due at {}",
@@ -95,6 +102,7 @@ public final class ScheduleRunner {
         // A removed file leaves the catalog once no version has it, which only the row count shows.
         return (!build.state().isFinal() || build.state() == BuildState.COMMITTED)
                 && chunks.equals(dataset.input().listChunks(catalog.lastId() + 1))
-                && chunks.stream().mapToLong(Chunk::rowCount).sum() == build.specification().rowCount();
+                && chunks.stream().mapToLong(Chunk::rowCount).sum()
+                        == build.specification().rowCount();
     }
 }

@@ -100,8 +100,9 @@ public final class Schedules {
         try {
             return new RunPlanner(schedule.definition())
                     .findSkippedTime(schedule.timeline(), nowEpochMillis)
-                    .map(skipped -> "the due time " + skipped + " is skipped if the last run has the dataset's rows by then,"
-                            + " because the clocks have passed it before")
+                    .map(skipped ->
+                            "the due time " + skipped + " is skipped if the last run has the dataset's rows by then,"
+                                    + " because the clocks have passed it before")
                     .orElse(null);
         } catch (ApiException error) {
             return "the schedule does not run until it is set again: " + error.getMessage();

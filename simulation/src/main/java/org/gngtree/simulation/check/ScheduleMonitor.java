@@ -1,17 +1,17 @@
 package org.gngtree.simulation.check;
 
-import org.gngtree.cluster.catalog.DatasetInput;
-import org.gngtree.cluster.catalog.Build;
-import org.gngtree.api.BuildState;
-import java.util.HashSet;
-import java.util.Set;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.DatasetInput;
 import org.gngtree.cluster.catalog.ScheduleCommands;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -55,7 +55,8 @@ public final class ScheduleMonitor implements ClusterListener {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
             cluster.getTrace()
                     .require(
-                            !dueTimes.contains(dueTime) || (earlyDueTimes.remove(dueTime) && isLastRunOutdated(catalog)),
+                            !dueTimes.contains(dueTime)
+                                    || (earlyDueTimes.remove(dueTime) && isLastRunOutdated(catalog)),
                             "schedule-once",
                             () -> dueTime + " runs again after " + dueTimes);
             dueTimes.add(dueTime);
@@ -77,7 +78,10 @@ public final class ScheduleMonitor implements ClusterListener {
         Build lastRun = catalog.requireBuild(lastRunBuildId);
         DatasetInput input = catalog.requireDataset(dataset.getName()).input();
         return lastRun.state() != BuildState.COMMITTED
-                || lastRun.specification().rowCount() != catalog.requireBuild(catalog.lastId()).specification().rowCount()
+                || lastRun.specification().rowCount()
+                        != catalog.requireBuild(catalog.lastId())
+                                .specification()
+                                .rowCount()
                 || !input.listChunks(lastRunBuildId).equals(input.listChunks(catalog.lastId()));
     }
 }
