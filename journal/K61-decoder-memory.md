@@ -30,8 +30,10 @@ Neither version's column readers can be bounded by their settings.
   enforces the same limit on every page, in case the sample was too small.
 - The command inspects several files at a time only within a quarter of its heap, and names a shortage as such.
 - A label above the limit is refused after one batch, before a whole chunk of long texts is held.
-- `WorkerLossLimit` lets a task's running and lost attempts be at most two. It then fails the request with 500, which clients do
-  not retry. A probe before each attempt keeps an earlier crash from counting.
+- `WorkerLossLimit` lets a task's running and lost attempts be at most two. A probe before each attempt keeps an earlier crash from counting.
+  After two losses the task waits for one of those two workers to restart, and runs only there. It fails with 500, which clients do not retry, after five
+  losses, or if neither returns within 10 minutes.
+- A footer is refused by its stored length before it is parsed. Several tasks could still parse one each at once, in no pool, so a worker now reserves it first.
 
 **Limits.** The count of losses is in the receiving node's memory. That node avoids the only task of a request and any retried
 task, but among many tasks it can be the first to be lost, and the client then repeats its request elsewhere. A page that is much
@@ -39,6 +41,12 @@ larger than the sampled ones is within the limit but not reserved.
 
 **Cost.** Parquet pages are decoded on one thread without prefetching, and a file with hundreds of columns takes about one S3
 request per page; the speed was not compared on an idle machine. A file that needs more than a third of a worker's heap is
-refused even if it would have fitted. Two unrelated losses during one task fail the command, which can be resumed.
+refused even if it would have fitted. A fatal file restarts the same two workers up to five times in all, and
+each Parquet task makes one more read.
+
+**What remains.** The first fix gave 500 at the second loss, even for unrelated crashes. That is still so if both workers stay down for 10 minutes; repeating the command resumes it.
+The receiving node then observes exactly what a fatal file causes where nothing restarts a node: `FatalLoadTest.taskEndsAtMostTwoWorkers` and its expected failure differ only in what a third
+worker would suffer. A dead worker cannot report the cause, and the kernel ends a process without memory by the same signal as an operator. Status 503 would not do, because the client's
+repetition would end two more workers. Decoding in a child process would remove the limit; that was not built.
 
 **Test.** `DecoderMemoryTest`, `SmallHeapIT.refusesAFileWhosePagesExceedTheHeap` and `FatalLoadTest`.

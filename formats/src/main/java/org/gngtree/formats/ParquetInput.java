@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.SeekableByteChannel;
 import org.apache.commons.io.IOUtils;
 import org.gngtree.formats.storage.InputFile;
@@ -12,6 +13,9 @@ import org.gngtree.formats.storage.InputFile;
 final class ParquetInput implements dev.hardwood.InputFile {
     /** The parsed footer takes up to this multiple of its stored size. */
     private static final int FOOTER_EXPANSION = 8;
+
+    /** The footer's length and the magic number. */
+    private static final int TRAILER_BYTES = 8;
 
     private final DecoderLimit limit;
     private final String location;
@@ -27,6 +31,18 @@ final class ParquetInput implements dev.hardwood.InputFile {
     /** Returns the memory that the parsed footer takes. */
     long getFooterBytes() {
         return footerBytes;
+    }
+
+    /** Returns the memory that parsing the footer would take. The parser reports a file without a valid trailer. */
+    long estimateFooterBytes() throws IOException {
+        long size = channel.size();
+        if (size < TRAILER_BYTES) {
+            return 0;
+        }
+        int footerLength = ByteBuffer.wrap(IOUtils.readFully(openStream(size - TRAILER_BYTES), Integer.BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt();
+        return FOOTER_EXPANSION * Math.min(size, Integer.toUnsignedLong(footerLength));
     }
 
     /** Returns the bytes from {@code start} to the end of the file. Several streams can be read in turn. */

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -45,6 +48,20 @@ class DecoderMemoryTest {
                     }
                 })
                 .isInstanceOf(InvalidVectorFileException.class)
+                .hasMessageContaining("the test allows less");
+    }
+
+    /** The footer has 1 MiB of zeros, which no parser accepts. */
+    @Test
+    void footerIsEstimatedAndRefusedBeforeItIsParsed(@TempDir Path directory) throws IOException {
+        byte[] magic = "PAR1".getBytes(StandardCharsets.US_ASCII);
+        ByteBuffer bytes = ByteBuffer.allocate((1 << 20) + 12).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.put(magic).position((1 << 20) + 4).putInt(1 << 20).put(magic);
+        InputFile input = LocalFile.describeFile(Files.write(directory.resolve("a.parquet"), bytes.array()));
+        DecoderLimit limit = new DecoderLimit(4 << 20, "the test allows less");
+
+        assertThat(ParquetFooter.estimateBytes(input, DecoderLimit.NONE)).isEqualTo(8 << 20);
+        assertThatThrownBy(() -> VectorFile.estimateDecoderBytes(input, ReadOptions.DEFAULT, limit))
                 .hasMessageContaining("the test allows less");
     }
 

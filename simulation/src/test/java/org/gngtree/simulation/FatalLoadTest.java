@@ -20,6 +20,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file that ends the workers that read it. A worker that survives refuses the path, which shows that it got the task. */
@@ -29,6 +30,7 @@ class FatalLoadTest {
 
     private final List<String> readers = new ArrayList<>();
     private int fatalReadCount = Integer.MAX_VALUE;
+    private boolean restartsWorkers;
     private Duration readDuration = Duration.ZERO;
     private final ScriptedCluster scripted =
             new ScriptedCluster((descriptor, settings, runtime, log) -> NodeFactory.PRODUCTION.startNode(
@@ -66,8 +68,35 @@ class FatalLoadTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void unrelatedCrashesOfWorkersThatRestartDoNotStopTheTask(int crashCount) {
+        fatalReadCount = crashCount;
+        restartsWorkers = true;
+        scripted.runUnchecked(() -> {
+            long importId = beginImport();
+
+            assertThatThrownBy(() -> loadFile("coordinator-0", importId))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            assertThat(readers).hasSize(crashCount);
+        });
+    }
+
     @Test
-    @ExpectedToFail("K61: two unrelated crashes during one task count as a fatal file, and give 500")
+    void taskEndsNoThirdWorkerWhileTheLostOnesRestart() {
+        restartsWorkers = true;
+        scripted.runUnchecked(() -> {
+            long importId = beginImport();
+
+            assertThatThrownBy(() -> loadFile("coordinator-0", importId))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL);
+            assertThat(readers).hasSize(5);
+            assertThat(readers.stream().distinct()).hasSize(2);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K61: two workers that crash during one task and never restart count as a fatal file, and give 500")
     void twoUnrelatedCrashesDoNotStopTheTask() {
         fatalReadCount = 2;
         scripted.runUnchecked(() -> {
@@ -109,6 +138,10 @@ class FatalLoadTest {
                         scripted.client.startTask(() -> {
                             scripted.client.sleep(readDuration);
                             scripted.cluster.getNode(name).getMachine().killProcess();
+                            if (restartsWorkers) {
+                                scripted.client.sleep(Duration.ofMinutes(1));
+                                scripted.cluster.startNode(scripted.cluster.getNode(name));
+                            }
                         });
                         scheduler.startTimer(readDuration.plusMinutes(1)).join();
                     }

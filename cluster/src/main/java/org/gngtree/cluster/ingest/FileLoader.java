@@ -34,6 +34,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.formats.DecoderLimit;
 import org.gngtree.formats.FileChunks;
+import org.gngtree.formats.ParquetFooter;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFormat;
@@ -103,16 +104,15 @@ public final class FileLoader {
         Map<Integer, WorkerLossLimit> limits = new ConcurrentHashMap<>();
         Function<Integer, WorkerLossLimit> createLimit =
                 index -> new WorkerLossLimit(node, tasks.get(index).file().location(), tasks.size() == 1);
+        Runnable checkOpen = () -> node.getCatalog().requireOpenImport(openImport.id());
         try {
             new TaskDispatcher<Boolean>(
                             node,
                             /* allowsStealing= */ true,
                             (worker, index) -> limits.computeIfAbsent(index, createLimit)
-                                    .callWorker(worker, LOAD, tasks.get(index)),
+                                    .callWorker(worker, LOAD, tasks.get(index), checkOpen),
                             (index, _) -> limits.remove(index))
-                    .runTasks(
-                            IntStream.range(0, tasks.size()).boxed().toList(),
-                            () -> node.getCatalog().requireOpenImport(openImport.id()));
+                    .runTasks(IntStream.range(0, tasks.size()).boxed().toList(), checkOpen);
         } catch (ApiException error) {
             // The dispatcher reports the last failure, which can be a retryable one of a concurrent attempt.
             limits.values().forEach(WorkerLossLimit::checkNotRefused);
@@ -203,7 +203,7 @@ public final class FileLoader {
         LoadRequest.SourceFile file = task.file();
         InputFile input = sources.describeFile(file.location(), file.revision(), task.s3Access());
         DecoderLimit limit = createDecoderLimit();
-        long decoderBytes = sources.runRead(() -> VectorFile.estimateDecoderBytes(input, task.options(), limit));
+        long decoderBytes = estimateDecoderBytes(input, task.options(), limit);
         VectorFile vectorFile = new VectorFile(input, task.options(), dimension, file.rowCount(), List.of());
         try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
                 VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
@@ -216,6 +216,14 @@ public final class FileLoader {
             return true;
         } catch (IOException error) {
             throw new UncheckedIOException(error);
+        }
+    }
+
+    /** The estimate parses a Parquet footer, which several tasks could otherwise do at once beyond the heap. */
+    private long estimateDecoderBytes(InputFile input, ReadOptions options, DecoderLimit limit) {
+        long footerBytes = sources.runRead(() -> ParquetFooter.estimateBytes(input, limit));
+        try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, footerBytes)) {
+            return sources.runRead(() -> VectorFile.estimateDecoderBytes(input, options, limit));
         }
     }
 

@@ -1,21 +1,34 @@
 package org.gngtree.cluster.ingest;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
+import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one task from ending every worker in turn. A file can end the process that decodes it, which looks like any other
- * loss of a worker. One loss is therefore retried, and the running and lost attempts together never exceed two.
+ * loss of a worker. One loss is therefore retried, and the running and lost attempts together never exceed two. After the
+ * second loss the task waits for one of those two workers to restart, so it ends no third one.
  */
 final class WorkerLossLimit {
-    private static final int MAX_LOSS_COUNT = 2;
+    private static final int MAX_LOST_WORKER_COUNT = 2;
+
+    /** Unrelated crashes hardly ever hit this many attempts of one task. */
+    private static final int MAX_LOSS_COUNT = 5;
+
+    /** Covers a reboot. */
+    private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
 
     /** Precedes each attempt, so that a worker that was already unreachable does not count as lost. */
     private static final RpcMethod<Boolean, Boolean> PROBE = RpcMethod.define(
@@ -24,8 +37,8 @@ final class WorkerLossLimit {
     private final NodeContext node;
     private final String location;
     private final boolean isOnlyTask;
-    private final Semaphore permits = new Semaphore(MAX_LOSS_COUNT, true);
-    private final List<String> losses = new CopyOnWriteArrayList<>();
+    private final Semaphore permits = new Semaphore(MAX_LOST_WORKER_COUNT, true);
+    private final List<Loss> losses = new CopyOnWriteArrayList<>();
     private volatile @Nullable ApiException refusal;
 
     WorkerLossLimit(NodeContext node, String location, boolean isOnlyTask) {
@@ -45,35 +58,78 @@ final class WorkerLossLimit {
         }
     }
 
-    /** Like {@link ChunkWorkers#callWithSubstitute}, within the limit. */
-    <Q, R> R callWorker(String assignedWorker, RpcMethod<Q, R> method, Q request) {
+    /** Like {@link ChunkWorkers#callWithSubstitute}, within the limit. {@code checkActive} throws to end the wait for a restart. */
+    <Q, R> R callWorker(String assignedWorker, RpcMethod<Q, R> method, Q request, Runnable checkActive) {
         permits.acquireUninterruptibly();
         boolean keepsPermit = false;
         try {
+            checkNotRefused();
             String worker = selectWorker(assignedWorker);
             node.peers().callNode(worker, PROBE, true);
-            if (losses.size() >= MAX_LOSS_COUNT) {
-                refusal = new ApiException(
-                        ErrorCode.INTERNAL,
-                        location + ": " + MAX_LOSS_COUNT + " workers were lost while they read this file, so no other"
-                                + " one received it; if their logs show another cause, repeat the import, and otherwise"
-                                + " import it without --on-workers (" + String.join("; ", losses) + ")");
-            }
-            checkNotRefused();
-            long deadlineNanos =
-                    node.scheduler().getNanoTime() + method.timeout().toNanos();
+            long startNanoTime = node.scheduler().getNanoTime();
             try {
                 return ChunkWorkers.callWithSubstitute(node, worker, method, request);
             } catch (ApiException error) {
-                boolean isLost = Rpc.isUnreachable(error) && node.scheduler().getNanoTime() - deadlineNanos < 0;
-                keepsPermit = isLost && recordLoss(error) < MAX_LOSS_COUNT;
-                throw error;
+                if (!isLoss(error, method, startNanoTime)) {
+                    throw error;
+                }
+                keepsPermit = recordLoss(worker, error) < MAX_LOST_WORKER_COUNT;
+                if (keepsPermit) {
+                    throw error;
+                }
             }
+            return callLostWorkers(method, request, checkActive);
         } finally {
             if (!keepsPermit) {
                 permits.release();
             }
         }
+    }
+
+    private <Q, R> R callLostWorkers(RpcMethod<Q, R> method, Q request, Runnable checkActive) {
+        long lossNanoTime = node.scheduler().getNanoTime();
+        while (losses.size() < MAX_LOSS_COUNT && !node.tasks().hasElapsed(lossNanoTime, RESTART_TIMEOUT)) {
+            node.tasks().sleep(PROBE_INTERVAL);
+            checkActive.run();
+            String worker = findRestartedWorker().orElse(null);
+            if (worker == null) {
+                continue;
+            }
+            long startNanoTime = node.scheduler().getNanoTime();
+            try {
+                return node.peers().callNode(worker, method, request);
+            } catch (ApiException error) {
+                // A retryable error would send the task to other workers, and a starting worker can report one.
+                if (isLoss(error, method, startNanoTime)) {
+                    recordLoss(worker, error);
+                    lossNanoTime = node.scheduler().getNanoTime();
+                } else if (!error.getCode().isRetryable()) {
+                    refusal = error;
+                    throw error;
+                }
+            }
+        }
+        ApiException error = new ApiException(
+                ErrorCode.INTERNAL,
+                location + ": " + MAX_LOST_WORKER_COUNT + " workers were lost while they read this file, and neither"
+                        + " finished it after a restart, so no other one received it; if their logs show another cause,"
+                        + " repeat the import, and otherwise import it without --on-workers ("
+                        + losses.stream().map(Loss::message).collect(Collectors.joining("; ")) + ")");
+        refusal = error;
+        throw error;
+    }
+
+    private Optional<String> findRestartedWorker() {
+        return losses.stream()
+                .map(Loss::worker)
+                .distinct()
+                .filter(worker ->
+                        Tasks.tryAction("Probing " + worker, () -> node.peers().callNode(worker, PROBE, true)))
+                .findFirst();
+    }
+
+    private boolean isLoss(ApiException error, RpcMethod<?, ?> method, long startNanoTime) {
+        return Rpc.isUnreachable(error) && !node.tasks().hasElapsed(startNanoTime, method.timeout());
     }
 
     /** This node holds the count, and the client would repeat its request after its end, so it avoids suspect tasks. */
@@ -86,8 +142,10 @@ final class WorkerLossLimit {
                 .orElse(assignedWorker);
     }
 
-    private synchronized int recordLoss(ApiException error) {
-        losses.add(String.valueOf(error.getMessage()));
+    private synchronized int recordLoss(String worker, ApiException error) {
+        losses.add(new Loss(worker, String.valueOf(error.getMessage())));
         return losses.size();
     }
+
+    private record Loss(String worker, String message) {}
 }
