@@ -45,6 +45,19 @@ def test_partly_shared_names_are_refused_and_other_names_are_read_by_position(ne
     assert [new_dataset.get_row(row_id).tolist() for row_id in range(4)] == [[1.5, 2.5, 3.5]] * 4
 
 
+def test_names_that_resemble_other_axes_are_refused(client, new_dataset):
+    new_dataset.import_rows(create_frame(["width", "height", "depth"]))
+    client.wait_for_build(new_dataset.submit_build().id)
+    displaced = create_frame(["Height_mm", "width (mm)", "depth_mm"])
+
+    with pytest.raises(ValueError, match="resemble"):
+        new_dataset.import_rows(displaced)
+    with pytest.raises(ValueError, match="resemble"):
+        new_dataset.search(displaced, 1)
+
+    assert new_dataset.import_rows(create_frame(["width_mm", "height_mm", "depth_mm"])).row_count == 2
+
+
 def test_permuted_default_names_are_refused(new_dataset):
     frame = create_frame(None)
     assert new_dataset.import_rows(frame).column_names == ()

@@ -158,6 +158,17 @@ def test_axis_that_collapses_in_float32_needs_allow_rounding(new_dataset, offset
     assert new_dataset.import_rows(rows, allow_rounding=True).row_count == 200
 
 
+@pytest.mark.parametrize("row_count", [5_000, 300_000])
+def test_integers_that_collide_across_distant_rows_need_allow_rounding(new_dataset, row_count):
+    rows = (1_700_000_000 + 128 * np.arange(row_count)).reshape(-1, 1)
+    rows[-1] = rows[7]
+    assert new_dataset.import_rows(rows).row_count == row_count
+    rows[-1] += 1
+
+    with pytest.raises(ValueError, match=rf"rows\[{row_count - 1}, 0\].*allow_rounding=True"):
+        new_dataset.import_rows(rows)
+
+
 def test_ordinary_float64_embeddings_import(new_dataset):
     rows = np.random.default_rng(1).normal(loc=[0, 100, 0], scale=[1, 1, 0], size=(50_000, 3))
 

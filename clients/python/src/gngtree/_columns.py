@@ -1,10 +1,14 @@
 """Relates the column names of a data frame to the axes of a dataset, by the rules of docs/input.md."""
 
+import re
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
+
+_WORD = re.compile(r"[^\W\d_][^\W_]*")
 
 
 class ColumnNames(NamedTuple):
@@ -58,9 +62,22 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
             return None
         if len(set(columns)) == len(columns) and sorted(columns) == sorted(axes):
             return [columns.index(axis) for axis in axes]
-    if names.are_default or set(keys).isdisjoint(axis_keys):
+    if names.are_default:
         return None
+    relation = "share only some names with"
+    if set(keys).isdisjoint(axis_keys):
+        axis_indexes = _index_unique_words(axis_keys)
+        if all(axis_indexes.get(word, index) == index for word, index in _index_unique_words(keys).items()):
+            return None
+        relation = "resemble, in another order,"
     raise ValueError(
-        f"the columns of {name}, {list(column_names)}, share only some names with the axes of the dataset,"
+        f"the columns of {name}, {list(column_names)}, {relation} the axes of the dataset,"
         f" {list(axis_names)}; rename them, or pass an array to read the columns by position"
     )
+
+
+def _index_unique_words(keys: list[str]) -> dict[str, int]:
+    """Returns the index of the key that contains a word, for each word that only one of `keys` contains."""
+    word_sets = [set(_WORD.findall(key)) for key in keys]
+    counts = Counter(word for words in word_sets for word in words)
+    return {word: index for index, words in enumerate(word_sets) for word in words if counts[word] == 1}

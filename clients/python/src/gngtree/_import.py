@@ -15,7 +15,7 @@ from ._errors import ApiError
 from ._failover import FailoverCaller
 from ._records import DatasetStatus, parse_dataset_status
 from ._request import Request, create_write, encode_json
-from ._rounding import check_rounding
+from ._rounding import LargeIntegerCheck, check_rounding
 
 LabelSequence = Sequence[str] | NDArray[Any]
 
@@ -80,6 +80,7 @@ def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: E
 def _split_into_chunks(
     rows: NDArray[Any], labels: LabelSequence | None, chunk_row_count: int, options: ImportOptions
 ) -> Iterator[_Chunk]:
+    integer_check = LargeIntegerCheck()
     start = 0
     while start < len(rows):
         end = start + chunk_row_count
@@ -90,6 +91,7 @@ def _split_into_chunks(
         values = round_to_float32("rows", rows[start:end], start)
         if not options.allow_rounding:
             check_rounding(rows[start:end], values, start)
+            integer_check.check_rows(rows[start:end], values, start)
         yield _Chunk((normalize_rows(values, start) if options.normalize else values).tobytes(), labels_body)
         start = end
 

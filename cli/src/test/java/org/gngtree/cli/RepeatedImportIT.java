@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -411,6 +413,54 @@ class RepeatedImportIT {
         setLink("latest.csv", "2.csv");
 
         assertRowCount(importNewFiles(), 2);
+    }
+
+    /** Release 0.3.0 recorded no names for a file with a comment below its header, and units instead of names. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstFileNamesTheAxesAlthoughItsNamesWereNotRecorded(boolean hasRecordedUnits) throws IOException {
+        Path first = writeFile("1.csv", "height,width\nmm,mm\n1.5,2.5\n");
+        try (GngTreeClient client = createClient()) {
+            ImportRequest request = new ImportRequest(2, 1).withSchema(hasRecordedUnits ? List.of("mm", "mm") : List.of(), false);
+            long importId = client.beginImport(dataset, request, null).id();
+            client.uploadChunk(importId, 0, first.toString(),
+                    ByteBuffer.allocate(2 * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN).putFloat(1.5f).putFloat(2.5f).array());
+            client.commitImport(importId, 1);
+
+            assertRowCount(runImport(writeFile("2.csv", "width,height\n4.5,3.5\n")), 2);
+            assertRowCount(runImport(writeFile("3.csv", "height,width\n5.5,6.5\n")), 3);
+
+            assertThat(client.getRow(dataset, 1).vector()).containsExactly(3.5f, 4.5f);
+            assertThat(client.getRow(dataset, 2).vector()).containsExactly(5.5f, 6.5f);
+        }
+    }
+
+    @Test
+    void firstNamesOfADatasetWithRowsAreReported() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n")), 1);
+        writeFile("1.csv", "height,width\n7.5,8.5\n");
+
+        CommandResult result = runImport(writeFile("2.csv", "width,height\n4.5,3.5\n"));
+
+        assertThat(result.parseJson().get("column_names").get(0).asString()).isEqualTo("width");
+        assertThat(result.err()).contains("by position", "width, height");
+    }
+
+    @Test
+    void integersThatCollideAcrossTasksOfTheWorkersAreRefused() throws IOException {
+        writeFile("1.csv", "1700000000\n");
+        writeFile("2.csv", "1700000001\n");
+
+        runImport(directory, "--on-workers").assertFailure("2.csv", "--allow-rounding");
+        assertRowCount(runImport(directory, "--on-workers", "--allow-rounding"), 2);
+    }
+
+    @Test
+    @ExpectedToFail("K8: the dataset has only the rounded values of earlier imports")
+    void integersThatCollideAcrossImportsAreRefused() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "1700000001\n")), 1);
+
+        runImport(writeFile("2.csv", "1700000000\n")).assertFailure("--allow-rounding");
     }
 
     /** Leaves the state of a command that was killed after its commit. */

@@ -111,7 +111,14 @@ final class CsvHeader {
                 && !sample.isComment(remaining.getFirst())) {
             throw createAmbiguityError(location, sample, remaining.getFirst(), remaining.getLast());
         }
-        return remaining.getLast();
+        return preferMatches(remaining, index -> areSystematicNames(sample.getNames(index))).getLast();
+    }
+
+    /** Free text consists neither of single letters nor of one word with different numbers, as {@code dim_0 dim_1} does. */
+    private static boolean areSystematicNames(List<String> names) {
+        return names.size() > 1 && !resemblesUnits(names)
+                && (names.stream().allMatch(name -> name.matches("\\p{L}"))
+                        || names.stream().map(name -> name.replaceAll("\\d", "")).distinct().count() == 1);
     }
 
     private static InvalidVectorFileException createAmbiguityError(

@@ -17,8 +17,6 @@ final class RoundingCheck {
     private static final int MAX_BATCH_ROW_COUNT = 1024;
     private static final int MAX_BATCH_VALUE_COUNT = 1 << 18;
 
-    private static final int TABLE_BITS = 12;
-    private static final int HASH_MULTIPLIER = 0x9E3779B9;
     private static final int ROWS_PER_COLLISION_LIMIT = 8;
     private static final int UNIT_COLLISION_LIMIT = 4;
 
@@ -38,9 +36,7 @@ final class RoundingCheck {
     private final float[] rowValues;
     private final float[] minimums;
     private final float[] maximums;
-
-    /** Open addressing from a float32 value to the first exact value that rounded to it. NaN marks a free slot. */
-    private final double[] table = new double[1 << TABLE_BITS];
+    private final RoundedValues batchValues = new RoundedValues(4 * MAX_BATCH_ROW_COUNT);
 
     RoundingCheck(String location, int dimension, LargeIntegers largeIntegers) {
         this.location = location;
@@ -82,14 +78,14 @@ final class RoundingCheck {
 
     private void checkAxis(RowBatch batch, long firstRow, int rowCount, int axis, double minDifference)
             throws InvalidVectorFileException {
-        Arrays.fill(table, Double.NaN);
+        batchValues.clearValues();
         int collisionCount = 0;
         int unitCollisionCount = 0;
         boolean hasOnlyIntegers =
                 IntStream.range(0, rowCount).allMatch(row -> isExactInteger(batch.getExactValue(row, axis)));
         for (int row = 0; row < rowCount; row++) {
             double value = batch.getExactValue(row, axis);
-            double earlier = internValue(value);
+            double earlier = batchValues.internValue(value);
             if (hasOnlyIntegers && earlier == value && Math.abs(value) >= MIN_COLLIDING_INTEGER) {
                 earlier = largeIntegers.internValue(axis, value);
             }
@@ -111,18 +107,6 @@ final class RoundingCheck {
                 }
             }
         }
-    }
-
-    /** Returns the first value of the axis that has the same float32 as {@code value}. */
-    private double internValue(double value) {
-        int slot = (Float.floatToRawIntBits((float) value) * HASH_MULTIPLIER) >>> (Integer.SIZE - TABLE_BITS);
-        for (; !Double.isNaN(table[slot]); slot = (slot + 1) % table.length) {
-            if ((float) table[slot] == (float) value) {
-                return table[slot];
-            }
-        }
-        table[slot] = value;
-        return value;
     }
 
     /** From 2^53 on, every float64 is an integer, whatever it was computed from. */

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}.
  *
  * @param columnNames the columns that form the vector, if they are known and named
+ * @param hasLargeIntegers whether the inspected rows have integers that can collide in float32 with those of other rows
  */
-public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
+public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames, boolean hasLargeIntegers) {
+    /** Describes a file that is not inspected. */
+    public VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
+        this(input, options, dimension, rowCount, columnNames, false);
+    }
+
     /**
      * Returns the memory that reading {@code input} takes beside the rows and fixed buffers, and refuses the file if that
      * exceeds {@code limit}. Reads only metadata.
@@ -28,13 +34,14 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
     public static VectorFile inspectFile(InputFile input, ReadOptions options) throws IOException {
         try (RowReader reader =
                 VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
-            checkFirstRows(input.getLocation(), reader, options);
-            return new VectorFile(input, options, reader.getDimension(), reader.countRows(), reader.getColumnNames());
+            LargeIntegers largeIntegers = LargeIntegers.createForCursor();
+            checkFirstRows(input.getLocation(), reader, options, largeIntegers);
+            return new VectorFile(input, options, reader.getDimension(), reader.countRows(), reader.getColumnNames(), !largeIntegers.isEmpty());
         }
     }
 
     /** A cursor checks the rounding too, but its batches can be too short for that if the chunks are small. */
-    private static void checkFirstRows(String location, RowReader reader, ReadOptions options) throws IOException {
+    private static void checkFirstRows(String location, RowReader reader, ReadOptions options, LargeIntegers largeIntegers) throws IOException {
         int dimension = reader.getDimension();
         List<String> scalarColumns = reader.getDefaultScalarColumns();
         // An earlier import has settled that the dataset's columns are coordinates.
@@ -58,7 +65,7 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
             IdentifierCheck.checkColumns(location, scalarColumns, sample, rowCount);
         }
         if (checksRounding(reader, options)) {
-            new RoundingCheck(location, dimension, new LargeIntegers()).checkRows(sample, 0, rowCount);
+            new RoundingCheck(location, dimension, largeIntegers).checkRows(sample, 0, rowCount);
         }
     }
 
@@ -100,7 +107,7 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
 
     /** Opens the file at row 0. The cursor refuses a page or a chunk that would exceed {@code limit}. */
     public RowCursor openCursor(DecoderLimit limit) throws IOException {
-        return openCursor(new LargeIntegers(), limit);
+        return openCursor(LargeIntegers.createForCursor(), limit);
     }
 
     /** Opens the file at row 0, and checks its rounding against the {@code largeIntegers} of earlier files too. */

@@ -101,7 +101,7 @@ public final class VectorFiles implements RowSource {
         long firstId = 0;
         float[] values = new float[0];
         int filledRowCount = 0;
-        LargeIntegers largeIntegers = new LargeIntegers();
+        LargeIntegers largeIntegers = LargeIntegers.createForCommand();
         for (VectorFile file : files) {
             try (VectorFile.RowCursor cursor = file.openCursor(largeIntegers)) {
                 long rowNumber = 0;
@@ -119,6 +119,24 @@ public final class VectorFiles implements RowSource {
                         firstId += blockRowCount;
                         filledRowCount = 0;
                     }
+                }
+            }
+        }
+    }
+
+    /** Reads all {@code files} for the rounding check, if the inspection has found large integers in one of them. */
+    public static void checkLargeIntegers(List<VectorFile> files) throws IOException {
+        if (files.stream().noneMatch(VectorFile::hasLargeIntegers)) {
+            return;
+        }
+        LargeIntegers largeIntegers = LargeIntegers.createForCommand();
+        int dimension = files.getFirst().dimension();
+        int batchRowCount = RoundingCheck.getBatchRowCount(dimension);
+        float[] values = new float[batchRowCount * dimension];
+        for (VectorFile file : files) {
+            try (VectorFile.RowCursor cursor = file.openCursor(largeIntegers)) {
+                for (long row = 0; row < file.rowCount(); row += batchRowCount) {
+                    cursor.readRows(row, (int) Math.min(batchRowCount, file.rowCount() - row), values, 0);
                 }
             }
         }
@@ -176,7 +194,7 @@ public final class VectorFiles implements RowSource {
     }
 
     /** Returns no names for a file that needs other options, such as one that was removed from the dataset. */
-    private static List<String> readColumnNames(InputFile input, ReadOptions options) throws IOException {
+    public static List<String> readColumnNames(InputFile input, ReadOptions options) throws IOException {
         try (RowReader reader =
                 VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
             return reader.getColumnNames();

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that collapse in float32 are refused in every format, and values that only lose digits are not. */
 class RoundingCheckTest {
@@ -105,7 +104,6 @@ class RoundingCheckTest {
     }
 
     @Test
-    @ExpectedToFail("K8: only the first large integers of a command are remembered")
     void refusesIntegersThatCollideAfterManyOthers() {
         double[] values = IntStream.rangeClosed(0, 50_000)
                 .mapToDouble(row -> row < 50_000 ? 1.7e9 + 128 * row : 1.7e9 + 128 * 40_000 + 1)

@@ -19,6 +19,7 @@ import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -269,13 +270,26 @@ class TextRowsTest {
         assertThat(readValues("0,34\n1,25\n2,5\n", null)).containsExactly(0.34f, 1.25f, 2.5f);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "'# x y', '# checked twice', x y",
+        "'# checked twice', '# x y', x y",
+        "dim_1 dim_0, second run, dim_1 dim_0",
+        "'# run1 site2', '# height width', height width"
+    })
+    void prefersSystematicNamesToFreeText(String firstLine, String secondLine, String expectedNames) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), firstLine + "\n" + secondLine + "\n1.5 2\n");
+
+        assertThat(String.join(" ", SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames())).isEqualTo(expectedNames);
+    }
+
     @Test
     @ExpectedToFail("K97: of two comments with one word per column, either can be the title")
     void findsCommentedHeaderAboveAnotherComment() throws IOException {
-        Path file = Files.writeString(directory.resolve("a.csv"), "# x y\n# checked twice\n1.5 2\n");
+        Path file = Files.writeString(directory.resolve("a.csv"), "# height width\n# checked twice\n1.5 2\n");
 
         assertThat(SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames())
-                .containsExactly("x", "y");
+                .containsExactly("height", "width");
     }
 
     private long countRows(String secondName, String firstText, String secondText, String labelColumn)

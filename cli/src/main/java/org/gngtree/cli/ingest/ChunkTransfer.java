@@ -24,6 +24,7 @@ import org.gngtree.formats.FileChunks;
 import org.gngtree.formats.LargeIntegers;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.storage.InputFile;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +57,16 @@ final class ChunkTransfer {
     /** Reads the files in this process. */
     void uploadChunks(boolean labelled) throws IOException {
         Set<Integer> storedIndexes = Set.copyOf(session.storedChunkIndexes());
+        if (!storedIndexes.isEmpty()) {
+            // The cursors skip the stored chunks.
+            VectorFiles.checkLargeIntegers(files);
+        }
         int dimension = files.getFirst().dimension();
         long maxFileRowCount =
                 files.stream().mapToLong(VectorFile::rowCount).max().orElseThrow();
         float[] values = new float[(int) Math.min(maxFileRowCount, session.maxChunkRowCount()) * dimension];
         int maxRowBytes = dimension * Float.BYTES + (labelled ? ChunkLabels.MAX_LABEL_BYTES : 0);
-        LargeIntegers largeIntegers = new LargeIntegers();
+        LargeIntegers largeIntegers = LargeIntegers.createForCommand();
         long startNanos = System.nanoTime();
         try (ChunkUploader uploader = new ChunkUploader(client, session, maxRowBytes);
                 ProgressBar progressBar = console.startProgressBar("import")) {
@@ -84,6 +89,8 @@ final class ChunkTransfer {
 
     /** Has the workers read the files. {@code readSession} returns the current state of the import. */
     void loadOnWorkers(LoadRequest.@Nullable S3Settings s3, Supplier<ImportSession> readSession) throws IOException {
+        // Each worker sees only the rows of its task.
+        VectorFiles.checkLargeIntegers(files);
         LoadRequest request = createLoadRequest(s3);
         CompletableFuture<Void> load =
                 CompletableFuture.runAsync(() -> client.loadFiles(session.id(), request), Thread::startVirtualThread);

@@ -71,6 +71,18 @@ public final class FileImport {
     /** Appends all of {@code inputs} that are not skipped, or none. */
     public Result importFiles(List<InputFile> inputs) throws IOException {
         Optional<DatasetStatus> existing = findDataset();
+        Result result = selectAndAppendFiles(inputs, existing);
+        List<String> names = result.status().columnNames();
+        if (!names.isEmpty()
+                && settings.readOptions().vectorColumns().isEmpty()
+                && existing.filter(dataset -> dataset.rowCount() > 0 && dataset.columnNames().isEmpty()).isPresent()) {
+            console.printMessage("dataset %s had rows without column names, which are matched by position to its new axes %s"
+                    .formatted(settings.dataset(), String.join(", ", names)));
+        }
+        return result;
+    }
+
+    private Result selectAndAppendFiles(List<InputFile> inputs, Optional<DatasetStatus> existing) throws IOException {
         ReadOptions options = settings.readOptions()
                 .withColumnOrder(existing.map(DatasetStatus::columnNames).orElse(List.of()));
         if (!settings.skipsImported()) {
@@ -137,7 +149,7 @@ public final class FileImport {
         if (newFiles.isEmpty()) {
             throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
         }
-        VectorFiles files = VectorFiles.concatenateFiles(newFiles);
+        VectorFiles files = VectorFiles.concatenateFiles(existing.isPresent() ? matchUnrecordedNames(newFiles, existing.get()) : newFiles);
         if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
             // The cluster refuses another dimension too, but cannot name the file.
             throw new InvalidVectorFileException(
@@ -148,6 +160,21 @@ public final class FileImport {
                                     files.getDimension(),
                                     settings.dataset(),
                                     existing.get().dimension()));
+        }
+        return files;
+    }
+
+    /** Returns {@code files}, with their columns in the order of the dataset's first file if only that relates them to the axes. */
+    private List<VectorFile> matchUnrecordedNames(List<VectorFile> files, DatasetStatus dataset) throws IOException {
+        if (dataset.rowCount() == 0 || !UnrecordedNames.hasUnrelatedNames(files, dataset.columnNames())) {
+            return files;
+        }
+        Optional<List<String>> names = client.listFileIdentities(settings.dataset()).stream()
+                .findFirst()
+                .flatMap(firstFile -> UnrecordedNames.findNames(firstFile, files, settings));
+        if (names.isPresent()) {
+            return VectorFiles.inspectFiles(
+                    files.stream().map(VectorFile::input).toList(), settings.readOptions().withColumnOrder(names.get()));
         }
         return files;
     }

@@ -7,6 +7,11 @@ import java.util.List;
 interface FileTree {
     boolean isFile(String location) throws IOException;
 
+    /** Needs no permission to list the file's directory, and returns false if the file is inaccessible. */
+    default boolean isAccessibleFile(String location) throws IOException {
+        return isFile(location);
+    }
+
     boolean isDirectory(String directory) throws IOException;
 
     /**

@@ -25,6 +25,16 @@ final class S3FileTree implements FileTree {
     }
 
     @Override
+    public boolean isAccessibleFile(String location) throws IOException {
+        try {
+            client.describeObject(location);
+            return true;
+        } catch (SourceException.AccessDenied | SourceException.NotFound _) {
+            return false;
+        }
+    }
+
+    @Override
     public boolean isDirectory(String directory) throws IOException {
         return !listObjects(directory).isEmpty();
     }

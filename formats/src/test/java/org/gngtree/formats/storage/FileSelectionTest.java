@@ -41,6 +41,7 @@ class FileSelectionTest {
     private final Map<String, String> objects = new ConcurrentSkipListMap<>();
     private final List<String> messages = new ArrayList<>();
     private volatile String permittedPrefix = "";
+    private volatile boolean permitsAllReads;
     private volatile int refusalStatus = 403;
     private HttpServer server;
 
@@ -117,8 +118,29 @@ class FileSelectionTest {
                 .hasMessageContaining(usesS3 ? "400" : "Hudi");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Delta Lake, _delta_log/00000000000000000000.json",
+        "Delta Lake, _delta_log/_last_checkpoint",
+        "Iceberg, metadata/version-hint.text",
+        "Hudi, .hoodie/hoodie.properties",
+        "Paimon, snapshot/LATEST",
+        "Spark stream, _spark_metadata/0"
+    })
+    void refusesTableWhoseLogCanBeReadButNotListed(String format, String logFile) throws IOException {
+        usesS3 = true;
+        permittedPrefix = "table/day=1";
+        permitsAllReads = true;
+        createFiles("table/day=1/a.parquet");
+        assertThat(expandLocation("table/day=1")).hasSize(1);
+
+        createFiles("table/" + logFile);
+
+        assertThatThrownBy(() -> expandLocation("table/day=1")).hasMessageContaining(format);
+    }
+
     @Test
-    @ExpectedToFail("K9: a table's log is invisible to S3 credentials that may list only one partition")
+    @ExpectedToFail("K9: a table's log is invisible to S3 credentials that may list and read only one partition")
     void refusesTableWhoseLogIsOutsideThePermittedPrefix() throws IOException {
         usesS3 = true;
         createFiles("table/_delta_log/0.json", "table/day=1/a.parquet");
@@ -221,8 +243,14 @@ class FileSelectionTest {
             String key = isListing
                     ? uri.getQuery().replaceFirst(".*prefix=?([^&]*).*", "$1")
                     : uri.getPath().substring("/bucket/".length());
-            byte[] body = (isListing ? formatListing(key) : objects.get(key)).getBytes(UTF_8);
             exchange.getResponseHeaders().set("Connection", "close");
+            if (exchange.getRequestMethod().equals("HEAD")) {
+                // Without permission to list a key, S3 does not reveal that it is absent.
+                boolean isReadable = objects.containsKey(key) && (permitsAllReads || key.startsWith(permittedPrefix));
+                exchange.sendResponseHeaders(isReadable ? 200 : refusalStatus, -1);
+                return;
+            }
+            byte[] body = (isListing ? formatListing(key) : objects.get(key)).getBytes(UTF_8);
             exchange.sendResponseHeaders(key.startsWith(permittedPrefix) ? 200 : refusalStatus, body.length);
             exchange.getResponseBody().write(body);
         }

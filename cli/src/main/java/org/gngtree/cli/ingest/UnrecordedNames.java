@@ -1,0 +1,64 @@
+package org.gngtree.cli.ingest;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.gngtree.api.FileIdentity;
+import org.gngtree.formats.ColumnOrder;
+import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFile;
+import org.gngtree.formats.VectorFiles;
+import org.gngtree.formats.VectorFormat;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.InputLocations;
+
+/**
+ * Finds the names of a dataset's axes in its first file, if the release that imported it has missed its header. See
+ * journal/K124-unrecorded-names.md.
+ */
+final class UnrecordedNames {
+    private UnrecordedNames() {}
+
+    /** Returns whether one of {@code files} has named columns that no name in {@code axisNames} relates to the axes. */
+    static boolean hasUnrelatedNames(List<VectorFile> files, List<String> axisNames) {
+        return files.stream()
+                .map(VectorFile::columnNames)
+                .anyMatch(names -> names.size() > 1
+                        && names.stream().noneMatch(name -> axisNames.stream().anyMatch(name::equalsIgnoreCase)));
+    }
+
+    /**
+     * Returns the column names of {@code firstFile}, if it is still at its location with the stored rows, and one of
+     * {@code files} cannot be related to those names by position.
+     */
+    static Optional<List<String>> findNames(FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
+        ReadOptions options = settings.readOptions();
+        if (firstFile.chunks().isEmpty() || VectorFormat.findFormat(firstFile.name()).isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            InputFile input = new InputLocations(settings.s3Access(), VectorFormat::isVectorFile, _ -> {})
+                    .expandLocations(List.of(firstFile.name()))
+                    .getFirst();
+            List<String> names = VectorFiles.readColumnNames(input, options);
+            boolean isDecisive = files.stream()
+                    .anyMatch(file -> ColumnOrder.compareNames(file.columnNames(), names) != ColumnOrder.POSITIONAL);
+            return isDecisive && startsWithChunk(VectorFile.inspectFile(input, options), firstFile.chunks().getFirst())
+                    ? Optional.of(names)
+                    : Optional.empty();
+        } catch (IOException _) {
+            // Users may delete or convert a file after its import.
+            return Optional.empty();
+        }
+    }
+
+    private static boolean startsWithChunk(VectorFile file, FileIdentity.ChunkChecksums chunk) throws IOException {
+        if (file.rowCount() < chunk.rowCount()) {
+            return false;
+        }
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            RowRange rows = RowRange.readRows(cursor, 0, chunk.rowCount(), file.dimension());
+            return KnownFiles.matchesChunk(chunk, rows.sumRows(0, chunk.rowCount()), List.of());
+        }
+    }
+}
