@@ -8,11 +8,18 @@ meant as an angle selects other rows.
 **Cause.** The answer is exactly the Euclidean one for the stored rows, as every answer must be. The request does not say whether its length is intended. The same bytes
 are an intended query when the vector is a mean of normalized rows, such as a tree node's prototype, which is shorter than 1.
 
-| Option | Why it was rejected |
-|---|---|
-| Scale every query | The intended queries get distances that differ from a brute-force search of the stored rows, with status 200. Boxes cannot be scaled |
-| Refuse lengths other than 1 | Refuses those queries, and kNN queries of raw vectors, whose neighbours are right and documented |
-| Refuse only spheres | Still refuses valid queries, and leaves the kNN distances |
-| A `normalize` field in the query | A new feature, which does not help a user who is unaware of the problem. `--query-normalize` does this for files |
+**Attempts.** Both remedies were built into a node's query route. The table counts the answers that equal a brute-force search of 2,000 normalized rows of dimension 16, for 50 means of 100 neighbouring rows,
+whose lengths were 0.49 to 0.85, and for 50 raw rows. Measured with k = 10 and radius 0.7.
+
+| Node | Means: kNN ids | kNN distances | Radius | Raw rows: kNN ids | kNN distances | Radius |
+|---|--:|--:|--:|--:|--:|--:|
+| Unchanged | 50 | 50 | 50 | 50 | 50 | 50 |
+| Scales every query | 50 | 0 | 5 | 50 | 0 | 0 |
+| Refuses lengths other than 1 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Scaling turns exact answers into wrong ones with status 200. Refusing stops valid queries, among them the documented kNN search with raw vectors. Neither was kept.
+
+**Proof.** The reply is a function of the request and the stored rows. Exactness fixes its value for every request, and two users who send (3, 4) with different intentions send the same request.
+So any reply that suits the one who meant (0.6, 0.8) is wrong or a refusal for the other. An explicit field would help only a user who knows the problem, as `--query-normalize` does.
 
 **Test.** `ImportIT.rawQueryFindsItsNormalizedRowAtDistanceZero` is expected to fail.

@@ -29,6 +29,8 @@ files and the arguments are the same in both cases, so the second command cannot
 | Exit with 1 if the acknowledgement fails | It may have been applied, and the repetition then duplicates the rows |
 | Never append the same files twice | The documented second append would become impossible |
 
-These were reasoned through, not built. The present order errs on the side that is reported and that one more run corrects.
+The first was built and tried with real processes. A command whose standard output was a full pipe was killed after its commit of 2,000 rows, and repeated. The dataset then had 4,000 rows,
+and 2,000 with the present order. The argument above covers the others and every further protocol: printing changes no state that a later command can read, so whichever
+durable step follows or precedes it, a kill between the two leaves the same state as a kill on the other side of the printing. The present order errs on the side that is reported and that one more run corrects.
 `ImportRecoveryIT.importAfterAReportedButUnacknowledgedOneAppendsAgain` is expected to fail. It leaves the same state as
 the test of an interrupted command in `ImportIT`, and expects the opposite.

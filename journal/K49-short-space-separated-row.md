@@ -12,6 +12,6 @@ pandas' empty last label.
 
 With other separators, a row that lacks a separator shifts its columns in the same way. It is refused if the column after the vector holds a number in row 0.
 
-**Cost.** Aligned text with an optional last column is refused, as is a row that omits a numeric column after the vector together with its separator.
+**Cost.** A row that omits a numeric column after the vector, together with its separator, is refused. So was aligned text with an optional last column, until [K126](K126-header-levels.md).
 
 **Tests.** `TextRowsTest.refusesTextWithTheCause` and `readsOrdinaryText`.

@@ -16,7 +16,18 @@ until `--vector-column` names the columns. Comments, space-separated lines and t
 **Same kind.** A row of a headerless file is refused if it has a value in a leading column that was empty in the sample; that axis used to be lost.
 
 **Cost.** Files with two lines of names are refused. A dataset that has recorded units as its column names keeps them, and reads later files by position.
-In the first file of a dataset, a comment below a commented header, or a line below a space-separated one, still replaces it if it has one word per column
-and no units. Such a file has the same form as one with a title above its header (`findsCommentedHeaderAboveAnotherComment`, expected to fail).
+[K124](K124-unrecorded-names.md) limits that.
+
+**What remains.** In the first file of a dataset, a comment below a commented header, or a line below a space-separated one, can replace it if it has one word per column and no units.
+Its rows are right, but a later file with another column order is read by position.
+
+| Attempt | Result |
+|---|---|
+| Prefer single letters, or one word with numbers, as in `x y` and `dim_0 dim_1` | Kept. It does not help `# height width` above `# checked twice` |
+| Refuse two such lines, as in comma-separated text | Built. It refused `numpy.savetxt(header="Glass spectra\nheight width")`, which release 0.3.0 reads rightly |
+
+These two files differ only in the meaning of their words, so no rule on their form finds both headers. Recording both lines as alternative names would protect later files
+without deciding. That changes the names in the catalog, the API, the query files and the Python client, and was not built.
 
 **Tests.** In `TextRowsTest`: `findsTheHeaderAmongTitlesUnitsAndComments`, `namesOfTheDatasetIdentifyTheHeader` and `refusesTextWithTheCause`.
+`prefersSystematicNamesToFreeText` covers the preference, and `findsCommentedHeaderAboveAnotherComment` is expected to fail.

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.gngtree.cli.query.QueryFile;
+import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
-import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -88,11 +88,16 @@ final class QueryFileOption {
                     /* allowsRounding= */ true,
                     /* allowsIntegerColumns= */ true,
                     List.of());
-            List<InputFile> inputs = List.of(LocalFile.describeFile(file));
-            boolean matchesByName = columns.isEmpty()
-                    && !VectorFiles.open(inputs, options).getColumnNames().isEmpty();
-            return QueryFile.readKnnQueries(
-                    file, matchesByName ? options.withColumnOrder(columnOrder.get()) : options, k);
+            try {
+                return QueryFile.readKnnQueries(
+                        file,
+                        columns.isEmpty() && needsAxisNames(options)
+                                ? options.withColumnOrder(columnOrder.get())
+                                : options,
+                        k);
+            } catch (InvalidVectorFileException exception) {
+                throw new IOException(translateOptionNames(String.valueOf(exception.getMessage())), exception);
+            }
         }
         if (normalizes) {
             throw new IllegalArgumentException("--query-normalize requires --k and a vector file");
@@ -101,5 +106,25 @@ final class QueryFileOption {
             throw new IllegalArgumentException(file + " is a vector file, so --k must give the number of neighbours");
         }
         return QueryFile.readQueries(file);
+    }
+
+    private boolean needsAxisNames(ReadOptions options) throws IOException {
+        try {
+            return !VectorFiles.open(List.of(LocalFile.describeFile(file)), options)
+                    .getColumnNames()
+                    .isEmpty();
+        } catch (InvalidVectorFileException exception) {
+            // The names can decide which line of delimited text is the header.
+            if (VectorFormat.findFormat(file.toString()).equals(Optional.of(VectorFormat.CSV))) {
+                return true;
+            }
+            throw exception;
+        }
+    }
+
+    /** The readers' advice names the options of an import. */
+    private static String translateOptionNames(String message) {
+        return message.replace(" --vector-column", " --query-column")
+                .replaceAll(" --(header|decimal-comma|quotes|normalize)\\b", " --query-$1");
     }
 }

@@ -62,6 +62,16 @@ class InputOptionsTest {
         assertNearestRow(0, 0, "local", "query", index, "--file", queries, "--k=1");
     }
 
+    @Test
+    void namesOfTheRowsSelectTheHeaderOfQueries() throws IOException {
+        Path queries = writeFile("queries.csv", "Colour,Size\nhue,length\n5,1\n");
+
+        assertNearestRow(
+                0, 0, "local", "scan", writeFile("named.csv", "length,hue\n1,5\n5,1\n"), "--file", queries, "--k=1");
+        runInProcess("local", "scan", writeFile("unnamed.csv", "1.5,5\n"), "--file", queries, "--k=1")
+                .assertFailure("two lines", "--query-column");
+    }
+
     private static void assertNearestRow(long expectedId, double expectedSquaredDistance, Object... arguments) {
         JsonNode answer = runInProcess(arguments).parseJson();
 

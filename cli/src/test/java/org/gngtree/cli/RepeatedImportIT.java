@@ -268,6 +268,18 @@ class RepeatedImportIT {
     }
 
     @Test
+    void namesOfTheDatasetSelectTheHeaderOfANewFile() throws IOException {
+        writeFile("1.csv", "length,hue\n1.5,2.5\n");
+        assertRowCount(importNewFiles(), 1);
+        writeFile("2.csv", "Size,Colour\nlength,hue\n3.5,4.5\n");
+        assertRowCount(importNewFiles(), 2);
+
+        writeFile("3.csv", "Colour,Size\nhue,length\n3.5,4.5\n");
+
+        importNewFiles().assertFailure("3.csv", "another column order");
+    }
+
+    @Test
     void labelsThatTheDatasetLacksAreRefused() throws IOException {
         writeFile("1.csv", "a,b,note\n1.5,2.5,x\n");
         assertRowCount(importNewFiles("--ignore-column=note"), 1);
@@ -421,10 +433,18 @@ class RepeatedImportIT {
     void firstFileNamesTheAxesAlthoughItsNamesWereNotRecorded(boolean hasRecordedUnits) throws IOException {
         Path first = writeFile("1.csv", "height,width\nmm,mm\n1.5,2.5\n");
         try (GngTreeClient client = createClient()) {
-            ImportRequest request = new ImportRequest(2, 1).withSchema(hasRecordedUnits ? List.of("mm", "mm") : List.of(), false);
+            ImportRequest request =
+                    new ImportRequest(2, 1).withSchema(hasRecordedUnits ? List.of("mm", "mm") : List.of(), false);
             long importId = client.beginImport(dataset, request, null).id();
-            client.uploadChunk(importId, 0, first.toString(),
-                    ByteBuffer.allocate(2 * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN).putFloat(1.5f).putFloat(2.5f).array());
+            client.uploadChunk(
+                    importId,
+                    0,
+                    first.toString(),
+                    ByteBuffer.allocate(2 * Float.BYTES)
+                            .order(ByteOrder.LITTLE_ENDIAN)
+                            .putFloat(1.5f)
+                            .putFloat(2.5f)
+                            .array());
             client.commitImport(importId, 1);
 
             assertRowCount(runImport(writeFile("2.csv", "width,height\n4.5,3.5\n")), 2);

@@ -34,7 +34,9 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         ColumnSelection selection = resolveNames(location, names, isList, options);
         ColumnOrder order = ColumnOrder.compareNames(selection.vectorNames, options.columnOrder());
         boolean isExplicit = !options.vectorColumns().isEmpty();
-        if (order == ColumnOrder.POSITIONAL || (order == ColumnOrder.OVERLAPPING && isExplicit)) {
+        if (options.keepsFileOrder()
+                || order == ColumnOrder.POSITIONAL
+                || (order == ColumnOrder.OVERLAPPING && isExplicit)) {
             return selection;
         }
         if (order == ColumnOrder.OVERLAPPING || isExplicit) {

@@ -111,14 +111,20 @@ final class CsvHeader {
                 && !sample.isComment(remaining.getFirst())) {
             throw createAmbiguityError(location, sample, remaining.getFirst(), remaining.getLast());
         }
-        return preferMatches(remaining, index -> areSystematicNames(sample.getNames(index))).getLast();
+        return preferMatches(remaining, index -> areSystematicNames(sample.getNames(index)))
+                .getLast();
     }
 
     /** Free text consists neither of single letters nor of one word with different numbers, as {@code dim_0 dim_1} does. */
     private static boolean areSystematicNames(List<String> names) {
-        return names.size() > 1 && !resemblesUnits(names)
+        return names.size() > 1
+                && !resemblesUnits(names)
                 && (names.stream().allMatch(name -> name.matches("\\p{L}"))
-                        || names.stream().map(name -> name.replaceAll("\\d", "")).distinct().count() == 1);
+                        || names.stream()
+                                        .map(name -> name.replaceAll("\\d", ""))
+                                        .distinct()
+                                        .count()
+                                == 1);
     }
 
     private static InvalidVectorFileException createAmbiguityError(
@@ -156,7 +162,7 @@ final class CsvHeader {
     }
 
     /** Leading columns without a name are a row index or a margin. */
-    private static boolean hasDistinctNames(List<String> names) {
+    static boolean hasDistinctNames(List<String> names) {
         List<String> namedColumns = names.stream().dropWhile(String::isEmpty).toList();
         return Set.copyOf(namedColumns).size() == namedColumns.size()
                 && namedColumns.stream().noneMatch(DecimalNumbers::isPlaceholder);

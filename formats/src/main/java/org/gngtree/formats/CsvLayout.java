@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  * @param hasDoubledLineEnds see {@link CsvSample}
  * @param preambleRecordCount the number of title and header records
  * @param headerIndex the index of the header among them, or -1
+ * @param hasHeaderLevels whether that record ends a header of several lines
  * @param columnNames from the header, or the column numbers from 1; empty for a column that holds no data
  */
 record CsvLayout(
@@ -21,6 +22,7 @@ record CsvLayout(
         boolean hasDoubledLineEnds,
         int preambleRecordCount,
         int headerIndex,
+        boolean hasHeaderLevels,
         List<String> columnNames,
         ColumnSelection columns) {
 
@@ -42,7 +44,8 @@ record CsvLayout(
         if (separator == ',' && options.hasDecimalComma() == null && valuesIndex < sample.size()) {
             checkSingleColumn(location, sample, valuesIndex);
         }
-        int headerIndex = CsvHeader.findHeader(location, csvSample, options);
+        Optional<HeaderLevels> levels = HeaderLevels.findLevels(csvSample, valuesIndex, options);
+        int headerIndex = levels.isPresent() ? valuesIndex - 1 : CsvHeader.findHeader(location, csvSample, options);
         int dataIndex = Math.max(headerIndex + 1, valuesIndex);
         if (dataIndex == sample.size()) {
             if (csvSample.hasInvalidQuotes()) {
@@ -59,7 +62,7 @@ record CsvLayout(
         List<String> firstRow = sample.get(dataIndex);
         List<String> names = new ArrayList<>();
         if (headerIndex >= 0) {
-            names.addAll(csvSample.getNames(headerIndex));
+            names.addAll(levels.map(HeaderLevels::names).orElseGet(() -> csvSample.getNames(headerIndex)));
             checkHeader(location, names, firstRow);
             if (Boolean.TRUE.equals(options.hasDecimalComma())
                     && names.size() == 1
@@ -120,6 +123,7 @@ record CsvLayout(
                 csvSample.hasDoubledLineEnds(),
                 firstRowIndex,
                 headerIndex,
+                levels.isPresent(),
                 names,
                 columns));
     }

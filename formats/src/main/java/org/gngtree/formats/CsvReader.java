@@ -3,12 +3,14 @@ package org.gngtree.formats;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.gngtree.formats.storage.InputFile;
 
 /** Reads delimited text. A selected field holds one number or a bracketed list of numbers. */
@@ -26,6 +28,7 @@ final class CsvReader extends RecordReader {
 
     private List<String> lastFields = List.of();
     private List<String> firstFields = List.of();
+    private List<String> firstWrittenFields = List.of();
     private long recordCount;
 
     private CsvReader(InputFile input, CsvLayout layout, ReadOptions options) throws IOException {
@@ -133,7 +136,10 @@ final class CsvReader extends RecordReader {
                 }
                 if (isRow) {
                     truncationCheck.addRow(fields, records.getWrittenFields().size());
-                    firstFields = firstFields.isEmpty() ? fields : firstFields;
+                    if (firstFields.isEmpty()) {
+                        firstFields = fields;
+                        firstWrittenFields = records.getWrittenFields();
+                    }
                     lastFields = fields;
                     return fields;
                 }
@@ -166,11 +172,40 @@ final class CsvReader extends RecordReader {
                     || !hasNumberAfterVector
                     || fields.get(nextIndex - 1).endsWith("]");
         }
-        return writtenFields.subList(0, fields.size()).equals(fields)
-                && (writtenFields.size() == columnCount
-                        || (fields.size() == columnCount - 1
-                                && firstFields.size() == columnCount
-                                && !hasNumberAfterVector));
+        boolean hasSingleSpaces = writtenFields.subList(0, fields.size()).equals(fields);
+        return (hasSingleSpaces && writtenFields.size() == columnCount)
+                || (fields.size() == columnCount - 1
+                        && firstFields.size() == columnCount
+                        && !hasNumberAfterVector
+                        && (hasSingleSpaces || isAlignedWithFirstRow(writtenFields)));
+    }
+
+    /** Returns whether row 0 is padded with spaces, and each field starts or ends at the same offset as its counterpart there. */
+    private boolean isAlignedWithFirstRow(List<String> writtenFields) {
+        List<FieldSpan> firstSpans = FieldSpan.listSpans(firstWrittenFields);
+        List<FieldSpan> spans = FieldSpan.listSpans(writtenFields);
+        return !firstWrittenFields.subList(0, firstFields.size()).equals(firstFields)
+                && spans.size() <= firstSpans.size()
+                && IntStream.range(0, spans.size())
+                        .allMatch(index -> spans.get(index).start()
+                                        == firstSpans.get(index).start()
+                                || spans.get(index).end()
+                                        == firstSpans.get(index).end());
+    }
+
+    /** The offsets of a field in a space-separated line. */
+    private record FieldSpan(int start, int end) {
+        static List<FieldSpan> listSpans(List<String> writtenFields) {
+            List<FieldSpan> spans = new ArrayList<>();
+            int offset = 0;
+            for (String field : writtenFields) {
+                if (!field.isEmpty()) {
+                    spans.add(new FieldSpan(offset, offset + field.length()));
+                }
+                offset += field.length() + 1;
+            }
+            return spans;
+        }
     }
 
     /** Without a header, only the sample has shown that the leading columns hold no data. */

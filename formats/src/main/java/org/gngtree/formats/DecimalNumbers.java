@@ -10,11 +10,12 @@ final class DecimalNumbers {
     private static final Pattern MISSING_VALUE =
             Pattern.compile("(?i)[-+]?(nan|inf|infinity)|(?-i:NA|na)|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
 
-    private static final Pattern LIST = Pattern.compile("\\[\\s*([-+.\\d]|np\\.)[^\\[\\]]*]");
+    /** Excludes the units {@code [-]} and {@code [1/s]}. */
+    private static final Pattern LIST = Pattern.compile("\\[(?!\\s*(-\\s*]|1\\s*/))\\s*([-+.\\d]|np\\.)[^\\[\\]]*]");
 
     /** These stand for a missing value too, but can also be part of a title, a header or a row of units. */
     private static final Pattern PLACEHOLDER = Pattern.compile(
-            "(?is)|[-?.\u2013\u2014]|--|\\\\N|<NA>|missing|nil|undefined|\\[\\s*((nan|inf|infinity|none|null|na)\\b.*)?]");
+            "(?is)|[-?.\u2013\u2014]|--|\\\\N|<NA>|missing|nil|undefined|\\[\\s*(-\\s*|(nan|inf|infinity|none|null|na)\\b.*)?]");
 
     private static final Pattern LIST_SEPARATOR = Pattern.compile("\\s*,\\s*|\\s+");
     private static final Pattern NUMPY_SCALAR = Pattern.compile("np\\.\\w+\\(([^()]*)\\)");

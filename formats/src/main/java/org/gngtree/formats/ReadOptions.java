@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsRounding whether to accept an axis whose distinct values collapse in float32
  * @param allowsIntegerColumns whether the default vector may include columns whose values resemble identifiers
  * @param columnOrder the names of the dataset's axes, if known; a file with these columns is read in this order
+ * @param keepsFileOrder whether {@code columnOrder} only identifies the header, and the columns are read as they are written
  */
 public record ReadOptions(
         List<String> vectorColumns,
@@ -29,8 +30,35 @@ public record ReadOptions(
         @Nullable Boolean normalizes,
         boolean allowsRounding,
         boolean allowsIntegerColumns,
-        List<String> columnOrder) {
+        List<String> columnOrder,
+        boolean keepsFileOrder) {
     public static final ReadOptions DEFAULT = new ReadOptions(List.of(), List.of(), null, null, null);
+
+    /** Reads named columns in the order {@code columnOrder}. */
+    public ReadOptions(
+            List<String> vectorColumns,
+            List<String> ignoredColumns,
+            @Nullable String labelColumn,
+            @Nullable Boolean hasHeader,
+            @Nullable Boolean hasDecimalComma,
+            @Nullable Boolean hasQuotes,
+            @Nullable Boolean normalizes,
+            boolean allowsRounding,
+            boolean allowsIntegerColumns,
+            List<String> columnOrder) {
+        this(
+                vectorColumns,
+                ignoredColumns,
+                labelColumn,
+                hasHeader,
+                hasDecimalComma,
+                hasQuotes,
+                normalizes,
+                allowsRounding,
+                allowsIntegerColumns,
+                columnOrder,
+                false);
+    }
 
     /** Selects columns and a CSV layout, with the defaults of all other options. */
     public ReadOptions(
@@ -53,6 +81,14 @@ public record ReadOptions(
     }
 
     public ReadOptions withColumnOrder(List<String> names) {
+        return withOrder(names, keepsFileOrder);
+    }
+
+    public ReadOptions withFileOrder() {
+        return withOrder(columnOrder, /* isFileOrderKept= */ true);
+    }
+
+    private ReadOptions withOrder(List<String> names, boolean isFileOrderKept) {
         return new ReadOptions(
                 vectorColumns,
                 ignoredColumns,
@@ -63,7 +99,8 @@ public record ReadOptions(
                 normalizes,
                 allowsRounding,
                 allowsIntegerColumns,
-                names);
+                names,
+                isFileOrderKept);
     }
 
     List<String> listNamedColumns() {

@@ -34,7 +34,7 @@ final class SkippedLineCheck {
         boolean isComment = CsvRecords.startsWithCommentMark(fields);
         boolean canBeRow =
                 layout.hasHeader() ? recordIndex >= layout.headerIndex() && (hasAllFields || !isComment) : hasAllFields;
-        if (canBeRow && !hasVectorText(fields) && !isDimensionlessUnits(fields)) {
+        if (canBeRow && !layout.hasHeaderLevels() && !hasVectorText(fields) && !isDimensionlessUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),

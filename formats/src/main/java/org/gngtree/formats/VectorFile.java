@@ -13,7 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the columns that form the vector, if they are known and named
  * @param hasLargeIntegers whether the inspected rows have integers that can collide in float32 with those of other rows
  */
-public record VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames, boolean hasLargeIntegers) {
+public record VectorFile(
+        InputFile input,
+        ReadOptions options,
+        int dimension,
+        long rowCount,
+        List<String> columnNames,
+        boolean hasLargeIntegers) {
     /** Describes a file that is not inspected. */
     public VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
         this(input, options, dimension, rowCount, columnNames, false);
@@ -36,12 +42,19 @@ public record VectorFile(InputFile input, ReadOptions options, int dimension, lo
                 VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
             LargeIntegers largeIntegers = LargeIntegers.createForCursor();
             checkFirstRows(input.getLocation(), reader, options, largeIntegers);
-            return new VectorFile(input, options, reader.getDimension(), reader.countRows(), reader.getColumnNames(), !largeIntegers.isEmpty());
+            return new VectorFile(
+                    input,
+                    options,
+                    reader.getDimension(),
+                    reader.countRows(),
+                    reader.getColumnNames(),
+                    !largeIntegers.isEmpty());
         }
     }
 
     /** A cursor checks the rounding too, but its batches can be too short for that if the chunks are small. */
-    private static void checkFirstRows(String location, RowReader reader, ReadOptions options, LargeIntegers largeIntegers) throws IOException {
+    private static void checkFirstRows(
+            String location, RowReader reader, ReadOptions options, LargeIntegers largeIntegers) throws IOException {
         int dimension = reader.getDimension();
         List<String> scalarColumns = reader.getDefaultScalarColumns();
         // An earlier import has settled that the dataset's columns are coordinates.

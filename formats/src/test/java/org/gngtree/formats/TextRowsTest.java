@@ -19,8 +19,8 @@ import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -41,6 +41,8 @@ class TextRowsTest {
                 Arguments.of("name,x,y\na,-,-\nb,1.5,2\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("name,x,y\n#a,,\nb,1.5,2\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("name,x,y\n,mm,mm\na,?,\\N\nb,1.5,2\n", "name", "row 0 (line 3) has no value"),
+                Arguments.of(",x,y\n,mm,mm\na,,\nb,1.5,2\n", null, "row 0 (line 3) has no value"),
+                Arguments.of("name,v\na,[-]\nb,\"[1.5, 2]\"\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("name x y\na  \nb 1.5 2\n", "name", "row 0 (line 2) has no value"),
                 Arguments.of("a,,\nb,1.5,2\n", "1", "row 0 (line 1) has no value"),
                 Arguments.of("name,v\na,\nb,\"[1.5, 2]\"\n", "name", "row 0 (line 2) has no value"),
@@ -66,6 +68,7 @@ class TextRowsTest {
                 Arguments.of("x y key\n0.5 1.5 7\n 2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x y key\n0.5 1.5 7\n2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x y key\n0.5 1.5 a\n2.5  8\n", "key", "row 1 (line 3) has 2 fields"),
+                Arguments.of("  x    y  key\n0.5  1.5  a\n2.5       8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x,y,key\n0.5,1.5,7\n2.5,8\n", "key", "row 1 (line 3) has 2 fields"),
                 // A first column whose values start below the sample
                 Arguments.of(
@@ -117,6 +120,10 @@ class TextRowsTest {
                 Arguments.of("Export\nx\n\n1.5\n2\n3\n4\n", null),
                 Arguments.of("x y note\n1.5 2 a\n3 4\n", "note"),
                 Arguments.of("  x  y key\n1.5  2   7\n  3  4   8\n", "key"),
+                Arguments.of("  x  y  note\n1.5  2  a\n  3  4\n", "note"),
+                Arguments.of("x    y  note\n1.5  2  a\n3    4\n", "note"),
+                Arguments.of(",w,w\n,mean,std\nname,,\na,1.5,2\nb,3,4\n", "name"),
+                Arguments.of(",w,w\n,mean,std\nname,,\na,1.5,2\nb,3,4\n", "1"),
                 Arguments.of(",Draft\nFe%,Ni%\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\nwidth,width\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\n# checked\n1.5,2\n3,4\n", null),
@@ -138,6 +145,8 @@ class TextRowsTest {
                 "x,y\nmm,mm\n",
                 "x,y\nmm,kg\n",
                 "x,y\n[length],[mass]\n",
+                "x,y\n[mm],[-]\n",
+                "x,y\n[1/s],[mm]\n",
                 "x,y\nmm,\n",
                 "x,y\n# exported by the lab\n",
                 "x,y\n# exported, checked\n",
@@ -277,10 +286,22 @@ class TextRowsTest {
         "dim_1 dim_0, second run, dim_1 dim_0",
         "'# run1 site2', '# height width', height width"
     })
-    void prefersSystematicNamesToFreeText(String firstLine, String secondLine, String expectedNames) throws IOException {
+    void prefersSystematicNamesToFreeText(String firstLine, String secondLine, String expectedNames)
+            throws IOException {
         Path file = Files.writeString(directory.resolve("a.csv"), firstLine + "\n" + secondLine + "\n1.5 2\n");
 
-        assertThat(String.join(" ", SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames())).isEqualTo(expectedNames);
+        assertThat(String.join(
+                        " ", SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames()))
+                .isEqualTo(expectedNames);
+    }
+
+    @Test
+    void joinsTheLevelsOfAHeader() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "h,h,w,w\nmean,std,mean,std\n3,4,1.5,2\n");
+        List<String> axisNames = List.of("w.mean", "w.std", "h.mean", "h.std");
+
+        assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT.withColumnOrder(axisNames)))
+                .containsExactly(1.5f, 2, 3, 4);
     }
 
     @Test

@@ -75,9 +75,12 @@ public final class FileImport {
         List<String> names = result.status().columnNames();
         if (!names.isEmpty()
                 && settings.readOptions().vectorColumns().isEmpty()
-                && existing.filter(dataset -> dataset.rowCount() > 0 && dataset.columnNames().isEmpty()).isPresent()) {
-            console.printMessage("dataset %s had rows without column names, which are matched by position to its new axes %s"
-                    .formatted(settings.dataset(), String.join(", ", names)));
+                && existing.filter(dataset ->
+                                dataset.rowCount() > 0 && dataset.columnNames().isEmpty())
+                        .isPresent()) {
+            console.printMessage(
+                    "dataset %s had rows without column names, which are matched by position to its new axes %s"
+                            .formatted(settings.dataset(), String.join(", ", names)));
         }
         return result;
     }
@@ -149,7 +152,8 @@ public final class FileImport {
         if (newFiles.isEmpty()) {
             throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
         }
-        VectorFiles files = VectorFiles.concatenateFiles(existing.isPresent() ? matchUnrecordedNames(newFiles, existing.get()) : newFiles);
+        VectorFiles files = VectorFiles.concatenateFiles(
+                existing.isPresent() ? matchUnrecordedNames(newFiles, existing.get()) : newFiles);
         if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
             // The cluster refuses another dimension too, but cannot name the file.
             throw new InvalidVectorFileException(
@@ -174,7 +178,8 @@ public final class FileImport {
                 .flatMap(firstFile -> UnrecordedNames.findNames(firstFile, files, settings));
         if (names.isPresent()) {
             return VectorFiles.inspectFiles(
-                    files.stream().map(VectorFile::input).toList(), settings.readOptions().withColumnOrder(names.get()));
+                    files.stream().map(VectorFile::input).toList(),
+                    settings.readOptions().withColumnOrder(names.get()));
         }
         return files;
     }

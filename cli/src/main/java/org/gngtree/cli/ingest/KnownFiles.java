@@ -84,11 +84,7 @@ final class KnownFiles {
         }
         return compareRows(
                 new VectorFile(
-                        file.input(),
-                        file.options().withColumnOrder(List.of()),
-                        file.dimension(),
-                        file.rowCount(),
-                        List.of()),
+                        file.input(), file.options().withFileOrder(), file.dimension(), file.rowCount(), List.of()),
                 listCandidates(file).stream().filter(condition).toList());
     }
 

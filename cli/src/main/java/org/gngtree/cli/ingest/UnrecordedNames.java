@@ -31,9 +31,11 @@ final class UnrecordedNames {
      * Returns the column names of {@code firstFile}, if it is still at its location with the stored rows, and one of
      * {@code files} cannot be related to those names by position.
      */
-    static Optional<List<String>> findNames(FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
+    static Optional<List<String>> findNames(
+            FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
         ReadOptions options = settings.readOptions();
-        if (firstFile.chunks().isEmpty() || VectorFormat.findFormat(firstFile.name()).isEmpty()) {
+        if (firstFile.chunks().isEmpty()
+                || VectorFormat.findFormat(firstFile.name()).isEmpty()) {
             return Optional.empty();
         }
         try {
@@ -43,7 +45,10 @@ final class UnrecordedNames {
             List<String> names = VectorFiles.readColumnNames(input, options);
             boolean isDecisive = files.stream()
                     .anyMatch(file -> ColumnOrder.compareNames(file.columnNames(), names) != ColumnOrder.POSITIONAL);
-            return isDecisive && startsWithChunk(VectorFile.inspectFile(input, options), firstFile.chunks().getFirst())
+            return isDecisive
+                            && startsWithChunk(
+                                    VectorFile.inspectFile(input, options),
+                                    firstFile.chunks().getFirst())
                     ? Optional.of(names)
                     : Optional.empty();
         } catch (IOException _) {

@@ -9,8 +9,16 @@ import java.util.TreeSet;
 /** Recognizes tables whose log says which of their files are current. The others hold deleted and superseded rows. */
 final class TableFormats {
     private static final List<Marker> MARKERS = List.of(
-            new Marker("a Delta Lake table", "_delta_log/", ".*", List.of("00000000000000000000.json", "_last_checkpoint")),
-            new Marker("an Iceberg table", "metadata/", "(v\\d+|\\d+-[-\\w]+)(\\.gz)?\\.metadata\\.json(\\.gz)?", List.of("version-hint.text")),
+            new Marker(
+                    "a Delta Lake table",
+                    "_delta_log/",
+                    ".*",
+                    List.of("00000000000000000000.json", "_last_checkpoint")),
+            new Marker(
+                    "an Iceberg table",
+                    "metadata/",
+                    "(v\\d+|\\d+-[-\\w]+)(\\.gz)?\\.metadata\\.json(\\.gz)?",
+                    List.of("version-hint.text")),
             new Marker("a Hudi table", ".hoodie/", "hoodie\\.properties", List.of("hoodie.properties")),
             new Marker("a Paimon table", "snapshot/", "snapshot-\\d+", List.of("LATEST")),
             new Marker("the output of a Spark stream", "_spark_metadata/", ".*", List.of("0")));

@@ -1,0 +1,18 @@
+# K124: after an upgrade, a file with permuted columns named a dataset's axes
+
+**Found by** an independent model tester (connectors). **Fixed while the dataset's first file is still at its path.**
+
+**Symptom.** Release 0.3.0 recorded no names, or the units, for a file with a comment or units below its header, and stored a later file with another column order swapped.
+Replacing that file as the changelog advises stored it swapped again. Its order then named the axes, so correct files and query files were swapped too, or refused.
+
+**Cause.** The first import with names defines the axes, whatever rows the dataset already has.
+
+**Fix.** If a file's names are unrelated to the dataset's, `UnrecordedNames` reads the header of the dataset's first file, also of a removed one. If that gives another order,
+and the file still starts with the stored first chunk, its names decide.
+
+**What remains.** If that file is gone or changed, nothing holds the original order, and columns are matched by position like unrelated names ([K7](K7-ambiguous-text.md)). The command says so when it
+gives a dataset with rows its first names, and the changelog tells users to list the columns. Query files and Python use only the recorded names.
+
+**Cost.** An import with unrelated names lists the dataset's files and reads one header.
+
+**Tests.** In `RepeatedImportIT`: `firstFileNamesTheAxesAlthoughItsNamesWereNotRecorded` and `firstNamesOfADatasetWithRowsAreReported`.
