@@ -33,7 +33,6 @@ import org.gngtree.cluster.runtime.Tasks;
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
 
-    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
     private final NodeContext node;
     private final ReplicatedLog log;
@@ -274,7 +273,7 @@ public final class Leadership {
     }
 
     private <T> T awaitLog(CompletableFuture<T> future) {
-        if (!node.tasks().awaitDone(future, LOG_TIMEOUT)) {
+        if (!node.tasks().awaitDone(future, log.getCommitTimeout())) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "a majority of the coordinators did not respond");
         }
         try {

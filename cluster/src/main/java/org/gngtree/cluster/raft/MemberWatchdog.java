@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MemberWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
-    private static final long MIN_STEP_DOWN_MILLIS = 5_000;
     private static final int FAILURE_CHECK_COUNT = 120;
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberWatchdog.class);
 
@@ -43,11 +42,7 @@ final class MemberWatchdog {
             throw new IOException("the Raft storage has made no progress for "
                     + CHECK_INTERVAL.multipliedBy(stalledCheckCount).toSeconds() + " s: " + current);
         }
-        // The election timeout follows the measured speed of the disks. A flush needs up to twice as many fsyncs as a
-        // vote.
-        long stepDownMillis =
-                Math.max(MIN_STEP_DOWN_MILLIS, division.properties().maxRpcTimeoutMs());
-        boolean stalled = stalledCheckCount * CHECK_INTERVAL.toMillis() >= stepDownMillis;
+        boolean stalled = CHECK_INTERVAL.multipliedBy(stalledCheckCount).compareTo(member.getCommitTimeout()) >= 0;
         member.getGate().setStalled(stalled);
         if (stalled
                 && division.getInfo().isLeader()

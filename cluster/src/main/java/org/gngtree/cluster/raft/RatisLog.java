@@ -48,7 +48,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     /**
      * The operator's override for a group that cannot reach its quorum any more: makes this stopped coordinator the
      * only voter, with the log that it has. Other coordinators discard their logs and join when they start. Commands
-     * that are not in this coordinator's log are lost. Only its next start proceeds without the other coordinators.
+     * that are not in this coordinator's log are lost. Only its next start, within {@link RecoveryPermit#LIFETIME},
+     * proceeds without the other coordinators.
      *
      * @return a description of the last entry that was kept
      */
@@ -109,6 +110,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     @Override
     public CompletableFuture<Void> awaitReadBarrier() {
         return callMember(RatisMember::awaitReadBarrier);
+    }
+
+    @Override
+    public Duration getCommitTimeout() {
+        RatisMember running = findRunningMember();
+        return running == null ? MIN_COMMIT_TIMEOUT : running.getCommitTimeout();
     }
 
     @Override

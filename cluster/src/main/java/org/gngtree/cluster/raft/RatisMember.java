@@ -202,6 +202,12 @@ final class RatisMember implements Closeable {
                 : OptionalLong.empty();
     }
 
+    /** The election timeout follows the measured speed of the disks, and its upper bound covers two flushes of the log. */
+    Duration getCommitTimeout() {
+        return Duration.ofMillis(Math.max(
+                ReplicatedLog.MIN_COMMIT_TIMEOUT.toMillis(), division.properties().maxRpcTimeoutMs()));
+    }
+
     /** A member that is being added is no voter until the joint configuration has ended. */
     boolean isVoting() {
         Collection<RaftPeer> previousVoters = division.getRaftConf().getPreviousPeers();

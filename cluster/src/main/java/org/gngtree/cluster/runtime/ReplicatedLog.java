@@ -1,5 +1,6 @@
 package org.gngtree.cluster.runtime;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One coordinator's member of the consensus group. No method blocks; failures complete the future exceptionally. */
 public interface ReplicatedLog {
+    Duration MIN_COMMIT_TIMEOUT = Duration.ofSeconds(5);
+
     /** A forced recovery, which may lose committed commands, moves the term past the next multiple of this number. */
     long TERMS_PER_EPOCH = 1_000_000_000;
 
@@ -38,6 +41,11 @@ public interface ReplicatedLog {
 
     /** Completes on the leader once its state machine includes every command committed before the call. */
     CompletableFuture<Void> awaitReadBarrier();
+
+    /** Returns how long a working group may need for a commit. */
+    default Duration getCommitTimeout() {
+        return MIN_COMMIT_TIMEOUT;
+    }
 
     /** Answers a message that another member sent through {@link Peers}. */
     CompletableFuture<byte[]> handlePeerMessage(byte[] message);
