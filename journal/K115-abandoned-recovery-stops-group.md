@@ -11,10 +11,17 @@ proof of lost commands.
 **Fix.** The leader refuses the calls of another coordinator from a conflicting epoch, and records no loss (`HistoryGuard.checkCoordinatorEpoch`).
 An epoch acknowledges commands only after half of the workers have called its leader, and their revisions still stop the group.
 
-**Still open.** A worker that never followed the completed recovery, because it is new or was down, can follow the abandoned one while that leads
-alone. The group then requires a recovery, although it has lost nothing. A fix needs a replica that can return to a lower epoch from an unconfirmed one; that was
-not attempted.
+That left a worker that never followed the completed recovery, because it was new or down, and then followed the abandoned one. Its marker also stopped the group.
 
-**Cost.** If two conflicting epochs have both acknowledged commands, one side stops only when a worker of the other calls it. Before, a coordinator's call sufficed.
+**Second fix.** A node that enters an epoch marks it `unconfirmed`, on disk too, until a confirmed leader of that epoch answers it. Such a marker is no evidence of a loss:
+a confirmed leader of another epoch serves the node, whose replica then moves to that epoch, even a lower one. The node still cannot confirm another leader. If a majority of
+the workers has such markers, their epoch may have acknowledged a command just before they could hear of it, and the loss is recorded as before.
 
-**Tests.** `LostHistoryTest.coordinatorThatFollowedAbandonedRecovery…`, and `workerThatFollowedAbandonedRecovery…`, which is expected to fail.
+**Rejected.** Applying nothing from an unconfirmed leader would stop queries and `node remove`, which must work while the workers are missing. Keeping the earlier marker
+on disk would let the workers that confirmed one recovery confirm another.
+
+**Cost.** If two conflicting epochs have both acknowledged commands, one side stops only when a worker that has heard the other's confirmed leader calls it. Before, any call sufficed.
+The marker's name has an optional suffix.
+
+**Tests.** `LostHistoryTest.coordinatorThatFollowedAbandonedRecovery…` and `AbandonedEpochTest`. The latter replaces an expected failure that renamed a marker, and
+runs the abandoned recovery instead.

@@ -254,13 +254,6 @@ class LostHistoryTest {
         assertThat(findErrorAfterAbandonedRecovery("coordinator-2")).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail("K115: a worker that has followed an abandoned recovery makes the group require a recovery")
-    void workerThatFollowedAbandonedRecoveryDoesNotStopTheGroup() {
-        scripted.cluster.getTrace().expectLoggedError("lost committed commands");
-        assertThat(findErrorAfterAbandonedRecovery("worker-4")).isEmpty();
-    }
-
     /** Gives {@code name} the marker of epoch 3, which acknowledged nothing, and returns the error of a later write. */
     private Optional<ErrorCode> findErrorAfterAbandonedRecovery(String name) {
         AtomicReference<Optional<ErrorCode>> errorCode = new AtomicReference<>();

@@ -353,7 +353,7 @@ public final class CatalogClient {
         slowNodes = reply.slowNodes();
         lowSpaceNodes = reply.lowSpaceNodes();
         silenceNanos = Objects.requireNonNullElse(reply.silenceNanos(), silenceNanos);
-        replica.applyUpdate(reply.epoch(), reply.update(), requested);
+        replica.applyUpdate(reply.epoch(), reply.update(), requested, reply.unconfirmedReason() == null);
         lastSyncNanoTime = scheduler.getNanoTime();
         if (linearizable) {
             isSynchronized = true;

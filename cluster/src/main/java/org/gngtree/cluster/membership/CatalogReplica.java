@@ -32,6 +32,8 @@ final class CatalogReplica {
     /** Each snapshot that is being loaded takes as much memory as the catalog. */
     private final Semaphore snapshotPermit = new Semaphore(1, true);
 
+    private long epochChangeCount;
+
     CatalogReplica(HistoryMarker historyMarker, SnapshotTransfer transfer) {
         this.transfer = transfer;
         this.historyMarker = historyMarker;
@@ -70,14 +72,19 @@ final class CatalogReplica {
 
     /** Applies an update from a node of {@code epoch}. Others may have been applied since it was requested for {@code requested}. */
     void applyUpdate(long epoch, CatalogUpdate offered, Catalog requested) {
+        applyUpdate(epoch, offered, requested, false);
+    }
+
+    /** Like the other overload; {@code isConfirmed} states that the sender is a leader with a confirmed history. */
+    void applyUpdate(long epoch, CatalogUpdate offered, Catalog requested, boolean isConfirmed) {
         if (offered.snapshot() == null) {
-            installUpdate(epoch, requested, offered);
+            installUpdate(epoch, requested, offered, isConfirmed);
             return;
         }
         runWithSnapshotPermit(() -> {
             if (!includesUpdate(epoch, offered)) {
                 CatalogUpdate update = transfer.completeUpdate(offered);
-                installUpdate(epoch, transfer.runCodec(() -> update.decodeBase(requested)), update);
+                installUpdate(epoch, transfer.runCodec(() -> update.decodeBase(requested)), update, isConfirmed);
             }
             return true;
         });
@@ -85,7 +92,7 @@ final class CatalogReplica {
 
     /** Moves to {@code committed}, a catalog of {@code epoch}, unless the replica has reached it. */
     void adoptCatalog(long epoch, Catalog committed) {
-        installUpdate(epoch, committed, new CatalogUpdate(null, committed.revision(), List.of()));
+        installUpdate(epoch, committed, new CatalogUpdate(null, committed.revision(), List.of()), false);
     }
 
     private synchronized boolean includesUpdate(long epoch, CatalogUpdate update) {
@@ -93,29 +100,32 @@ final class CatalogReplica {
                 && update.findEndRevision() <= getCatalog().revision();
     }
 
-    private synchronized void installUpdate(long epoch, Catalog base, CatalogUpdate update) {
+    private synchronized void installUpdate(long epoch, Catalog base, CatalogUpdate update, boolean isConfirmed) {
+        AppliedRevision applied = getAppliedRevision();
         if (includesUpdate(epoch, update)) {
+            historyMarker.setHistory(applied.advanceTo(epoch, applied.position(), isConfirmed));
             return;
         }
-        AppliedRevision applied = getAppliedRevision();
         Catalog updated = update.applyEntries(base);
-        if (!applied.permitsCatalog(epoch, updated)) {
+        if (!applied.permitsCatalog(epoch, updated) && !(isConfirmed && applied.yieldsToEpoch(epoch))) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
                     "the received catalog lacks revision " + applied.position().revision() + " of epoch "
                             + applied.epoch());
         }
-        historyMarker.setHistory(new AppliedRevision(epoch, updated.findPosition()));
+        historyMarker.setHistory(applied.advanceTo(epoch, updated.findPosition(), isConfirmed));
+        epochChangeCount += epoch == applied.epoch() ? 0 : 1;
         listeners.forEach(listener -> listener.accept(updated));
         log.recordUpdate(base, update, updated);
     }
 
     /** Returns the update for a peer that has {@code applied} with {@code historyHash}, if it lags and may adopt this catalog. */
     Optional<EpochUpdate> createUpdate(AppliedRevision applied, long historyHash) {
+        long changeCount = getEpochChangeCount();
         return findOfferedEpoch(applied).flatMap(epoch -> {
             CatalogUpdate update = log.createUpdate(applied.position().revision(), historyHash, transfer::runCodec);
-            // The epoch only rises, so an unchanged one is that of the update.
-            return epoch == getAppliedRevision().epoch()
+            // The replica may have left the epoch in the meantime, and even returned to it.
+            return changeCount == getEpochChangeCount()
                     ? Optional.of(new EpochUpdate(epoch, transfer.offerUpdate(update)))
                     : Optional.empty();
         });
@@ -127,9 +137,13 @@ final class CatalogReplica {
                 && log.needsSnapshot(applied.position().revision(), historyHash);
     }
 
+    private synchronized long getEpochChangeCount() {
+        return epochChangeCount;
+    }
+
     private synchronized Optional<Long> findOfferedEpoch(AppliedRevision applied) {
         AppliedRevision own = getAppliedRevision();
-        return own.equals(applied) || !applied.permitsCatalog(own.epoch(), getCatalog())
+        return own.hasSameRevision(applied) || !applied.permitsCatalog(own.epoch(), getCatalog())
                 ? Optional.empty()
                 : Optional.of(own.epoch());
     }

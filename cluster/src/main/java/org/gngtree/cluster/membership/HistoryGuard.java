@@ -45,6 +45,9 @@ final class HistoryGuard {
     private final SharedAction epochStart;
     private final SharedAction epochExport;
     private final Set<String> uncheckedMembers = ConcurrentHashMap.newKeySet();
+    /** The members that are in another, unconfirmed epoch, and so cannot confirm this one. */
+    private final Set<String> conflictingMembers = ConcurrentHashMap.newKeySet();
+
     private final CompletableFuture<Void> memberCheck;
     private final AtomicBoolean isLossLogged = new AtomicBoolean();
     private final AtomicBoolean isWaitLogged = new AtomicBoolean();
@@ -93,7 +96,7 @@ final class HistoryGuard {
         // A sender that is ahead has heard from a newer leader, unless the barrier proves that there is none.
         if (!applied.permitsCatalog(epoch, catalog.get())) {
             readBarrier.run();
-            if (!applied.permitsCatalog(epoch, catalog.get())) {
+            if (!applied.permitsCatalog(epoch, catalog.get()) && !overridesEpoch(request.sender(), applied)) {
                 checkCoordinatorEpoch(request.sender(), applied);
                 recordLoss(applied);
             }
@@ -121,11 +124,7 @@ final class HistoryGuard {
         if (isConfirmed) {
             return Optional.empty();
         }
-        List<String> workers = catalog.get().members().values().stream()
-                .map(Member::descriptor)
-                .filter(descriptor -> descriptor.role() == NodeRole.WORKER)
-                .map(NodeDescriptor::name)
-                .toList();
+        List<String> workers = listWorkers();
         List<String> silentWorkers =
                 workers.stream().filter(uncheckedMembers::contains).toList();
         if (2 * silentWorkers.size() <= workers.size()) {
@@ -151,6 +150,35 @@ final class HistoryGuard {
         findLossMessage().ifPresent(message -> {
             throw new ApiException(ErrorCode.RECOVERY_REQUIRED, message);
         });
+    }
+
+    private List<String> listWorkers() {
+        return catalog.get().members().values().stream()
+                .map(Member::descriptor)
+                .filter(descriptor -> descriptor.role() == NodeRole.WORKER)
+                .map(NodeDescriptor::name)
+                .toList();
+    }
+
+    /**
+     * Returns whether the sender gives up its epoch for this one. A node that has heard no confirmed leader of its epoch is
+     * no evidence that the epoch has acknowledged commands, but a majority of the workers may be. Throws while it is open
+     * which side has that majority.
+     */
+    private boolean overridesEpoch(String sender, AppliedRevision applied) {
+        if (!applied.yieldsToEpoch(epoch)) {
+            return false;
+        }
+        Optional<String> reason = findUnconfirmedReason();
+        if (reason.isEmpty()) {
+            return true;
+        }
+        conflictingMembers.add(sender);
+        List<String> workers = listWorkers();
+        if (2 * workers.stream().filter(conflictingMembers::contains).count() <= workers.size()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, reason.get());
+        }
+        return false;
     }
 
     private void beginEpoch() {

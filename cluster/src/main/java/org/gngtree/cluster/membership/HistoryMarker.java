@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link AppliedRevision} of this node across restarts, in the name of an empty file: {@code
- * applied-<epoch>-<leader id>-<revision>}. A rename is atomic and needs no free space. Thread-safe.
+ * applied-<epoch>-<leader id>-<revision>[-unconfirmed]}. A rename is atomic and needs no free space. Thread-safe.
  *
  * <p>The file is written in the background, so that a slow or failed disk cannot delay the catalog. A marker that lags
  * or is lost only weakens this node's evidence against a stale leader, and for a {@link QuorumRead}.
  */
 public final class HistoryMarker {
-    private static final Pattern FILE_NAME = Pattern.compile("applied-(\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})");
+    private static final String UNCONFIRMED_SUFFIX = "-unconfirmed";
+    private static final Pattern FILE_NAME = Pattern.compile("applied-(\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})(" + UNCONFIRMED_SUFFIX + ")?");
     private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
@@ -94,7 +95,7 @@ public final class HistoryMarker {
                     .map(match -> new AppliedRevision(
                             Long.parseLong(match.group(1)),
                             new HistoryPosition(
-                                    Long.parseUnsignedLong(match.group(2), 16), Long.parseLong(match.group(3)))))
+                                    Long.parseUnsignedLong(match.group(2), 16), Long.parseLong(match.group(3))), match.group(4) != null))
                     .max(Comparator.comparingLong(AppliedRevision::epoch)
                             .thenComparingLong(history -> history.position().revision()))
                     .orElse(AppliedRevision.NONE);
@@ -132,7 +133,7 @@ public final class HistoryMarker {
     private boolean saveFile(AppliedRevision history) throws IOException {
         HistoryPosition position = history.position();
         String name =
-                "applied-" + history.epoch() + "-" + Long.toHexString(position.leaderId()) + "-" + position.revision();
+                "applied-" + history.epoch() + "-" + Long.toHexString(position.leaderId()) + "-" + position.revision() + (history.unconfirmed() ? UNCONFIRMED_SUFFIX : "");
         List<String> previousNames = savedName != null
                 ? List.of(savedName)
                 : disk.listFiles().stream().filter(HistoryMarker::isMarkerName).toList();

@@ -84,6 +84,16 @@ public final class LogGroup {
         };
     }
 
+    /** Like {@link #backUpLog}, but the action also returns to the present epoch, as if later recoveries were abandoned. */
+    public Runnable backUpEpoch() {
+        Runnable restoreLog = backUpLog();
+        long savedTerm = term;
+        return () -> {
+            restoreLog.run();
+            term = savedTerm;
+        };
+    }
+
     private void clearLog() {
         leader = null;
         uncommittedEntries.clear();
