@@ -21,6 +21,9 @@ followed a confirmed leader. Until then it appends no command, and status reads 
 have after a plain restart. To exclude that, writes would have to wait for all workers. The cluster stops when such a worker returns. If no
 node has recorded the commit, as when all are restored, or the commit was in the last heartbeat interval, nothing can tell.
 
+Neither the catalog nor the configuration adds evidence. The restored catalog is a true earlier state, and a node or a generation that only `cluster.json` has also
+results from `init --add` or `init --replace` while the coordinators were down.
+
 **Cost.** After a restart of all coordinators, writes and status reads wait for half of the workers.
 
 **Tests.** `LostHistoryTest.restoredCoordinatorsTakeNoWriteBeforeTheWorkersStart` and `removalOfLostWorkersEndsTheWaitForThem`.

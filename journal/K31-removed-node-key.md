@@ -4,18 +4,23 @@
 
 **Cause.** Both TLS stacks accept any certificate of the cluster's authority.
 
-**What changed.** A *replaced* node no longer registers or votes ([K38](K38-replaced-coordinator-returns.md)). That check trusts the generation
-that a process states, so it stops an old machine that boots, but not someone who holds its key.
+**Fixed for replaced nodes.** [K38](K38-replaced-coordinator-returns.md) trusted the generation that a process stated, so it stopped an old machine but not the holder of its key.
+A certificate now states its generation, and a node refuses one below what its `cluster.json` or the catalog lists for that name (`ReplacedKeys`). The transport checks every frame,
+so established connections end too, and its refusal makes the old process exit. The Raft port checks in the handshake (`NodeTrustManager`).
 
-**Why the rest is open.** No revocation was built; these options were considered.
+A node whose `cluster.json` is outdated accepts the old key until it has the catalog. A Raft connection from before the replacement is checked only by the generation that it states.
+
+**Cost.** One map lookup per frame. Certificates of earlier releases count as generation 0, and stay valid.
+
+**Why removed nodes are open.** Nothing that exists proves a removed node to be superseded, and its return is a documented step.
 
 | Option | Obstacle |
 |---|---|
 | `node remove` revokes the key | A removed worker must be able to return, because it may hold the last copy of a row. The manual advises that for missing rows |
 | Refuse certificates whose name `cluster.json` lacks | Running nodes accept added ones without a restart, and the files of most nodes never list later workers |
-| Put the generation in the certificate, and refuse lower ones | Sound, but covers only replaced nodes. It needs a trust manager for the transport and for Ratis, and closing established connections |
 
 A complete fix needs an explicit revocation that the catalog distributes, which is a new operator command. Until then,
 `init --rotate-certificates` revokes every old key.
 
-**Test.** `TransportSecurityTest.refusesKeyOfReplacedNode`, expected to fail.
+**Tests.** `TransportSecurityTest.refusesKeyOfReplacedNode` and `refusesReplacedKeyOnEstablishedConnection`, and `RaftPortTest.membersWithReplacedKeyElectNoLeader`.
+`TransportSecurityTest.refusesKeyOfRemovedNode` is expected to fail.

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -18,6 +20,9 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
+import org.gngtree.cluster.system.NodeTrustManager;
+import org.gngtree.cluster.system.PemFiles;
+import org.gngtree.cluster.system.ReplacedKeys;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.cluster.system.ThreadPriority;
 import org.gngtree.cluster.system.TransportOptions;
@@ -36,6 +41,7 @@ import org.gngtree.server.http.HttpOptions;
 import org.gngtree.server.monitor.AuditLog;
 import org.gngtree.server.monitor.NodeMonitors;
 import org.gngtree.server.monitor.RequestCounters;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -67,8 +73,7 @@ public final class NodeServer {
             SLF4JBridgeHandler.removeHandlersForRootLogger();
             SLF4JBridgeHandler.install();
             Thread.setDefaultUncaughtExceptionHandler(NodeServer::handleUncaughtFailure);
-            throw new IOException(
-                    server.startNode(directory).getReplacementNotice().join());
+            throw new IOException(server.startNode(directory).join());
         }
     }
 
@@ -84,24 +89,26 @@ public final class NodeServer {
             throw new IllegalArgumentException("node %s is not a coordinator".formatted(nodeName));
         }
         try (DataDirectory directory = DataDirectory.open(dataDirectory, server.configuration.clusterId(), nodeName)) {
-            return RatisLog.forceRecovery(server.createRatisOptions(directory));
+            return RatisLog.forceRecovery(server.createRatisOptions(directory, null));
         }
     }
 
-    private ClusterNode startNode(DataDirectory directory) throws IOException {
+    /** Returns a future that completes, with the reason, if this node is replaced. */
+    private CompletableFuture<String> startNode(DataDirectory directory) throws IOException {
         SecurityConfiguration tokens = configuration.security();
         HttpOptions.Security security =
                 tokens == null ? null : new HttpOptions.Security(files.readCredentials(node.name()), tokens);
         var disk = new DirectoryDisk(directory.getBlobDirectory());
         warmUpSearchOfRestartedWorker(disk);
         var scheduler = new SystemScheduler();
+        MutualTls tls = security == null ? null : MutualTls.create(security.credentials());
         var transport = new NettyTransport(TransportOptions.createDefault(
                 configuration.clusterId(),
                 node.getTransportAddress(),
                 node.getBindHost(),
                 configuration.nodes().stream()
                         .collect(Collectors.toMap(NodeConfiguration::getTransportAddress, NodeConfiguration::name)),
-                security == null ? null : MutualTls.create(security.credentials())));
+                tls));
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(
                 new NodeDescriptor(
@@ -112,7 +119,10 @@ public final class NodeServer {
                         transport,
                         disk,
                         AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE))),
-                node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory)) : null);
+                node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory, tls)) : null);
+        if (tls != null) {
+            trackGenerations(tls.getReplacedKeys(), clusterNode);
+        }
         clusterNode.start();
         ApiServer.start(
                 clusterNode.getApi(),
@@ -134,7 +144,13 @@ public final class NodeServer {
             ThreadPriority.lowerServicePriorities();
             scheduler.startThread(() -> warmUpKernels(scheduler));
         }
-        return clusterNode;
+        return clusterNode.getReplacementNotice().applyToEither(transport.getReplacementNotice(), Function.identity());
+    }
+
+    /** The catalog also knows the replacements that this node's configuration predates. */
+    private void trackGenerations(ReplacedKeys replacedKeys, ClusterNode clusterNode) {
+        configuration.nodes().forEach(other -> replacedKeys.recordGeneration(other.name(), other.resolveGeneration()));
+        clusterNode.addMemberListener(other -> replacedKeys.recordGeneration(other.name(), other.resolveGeneration()));
     }
 
     private ClusterSettings createSettings() {
@@ -150,7 +166,8 @@ public final class NodeServer {
                         Duration.ofSeconds(configuration.scrubIntervalSeconds()));
     }
 
-    private RatisOptions createRatisOptions(DataDirectory directory) {
+    private RatisOptions createRatisOptions(DataDirectory directory, @Nullable MutualTls transportTls)
+            throws IOException {
         List<RatisOptions.Member> members = configuration.getNodes(NodeRole.COORDINATOR).stream()
                 .map(member -> new RatisOptions.Member(
                         member.name(),
@@ -158,10 +175,11 @@ public final class NodeServer {
                         member.getRaftAddress(),
                         member.getTransportAddress()))
                 .toList();
-        RatisOptions.Tls tls = configuration.security() == null
+        RatisOptions.Tls tls = transportTls == null
                 ? null
                 : new RatisOptions.Tls(
-                        files.getCaCertificateFile(),
+                        new NodeTrustManager(
+                                PemFiles.readCertificate(files.getCaCertificateFile()), transportTls.getReplacedKeys()),
                         files.getNodeCertificateFile(node.name()),
                         files.getNodeKeyFile(node.name()));
         return new RatisOptions(

@@ -22,6 +22,7 @@ import org.gngtree.cluster.system.MutualTls;
 import org.gngtree.cluster.system.NettyTransport;
 import org.gngtree.cluster.system.NodeCredentials;
 import org.gngtree.cluster.system.TransportOptions;
+import org.gngtree.server.config.ClusterConfiguration;
 import org.gngtree.server.config.ClusterInitializer;
 import org.gngtree.server.config.ConfigurationDirectory;
 import org.gngtree.server.config.NodeAddress;
@@ -91,14 +92,45 @@ class TransportSecurityTest {
         assertRefused(createTls(createImpostor(), jdk), createTls(own, jdk));
     }
 
-    @Test
-    @ExpectedToFail("K31: the key of a replaced or removed node stays valid until all certificates are rotated")
-    void refusesKeyOfReplacedNode() throws IOException {
-        Path configurationDirectory = directory.resolve("own");
-        ClusterInitializer.replaceNode(configurationDirectory, "worker-0", NodeAddress.parse("127.0.0.1:9000"));
-        NodeCredentials current = new ConfigurationDirectory(configurationDirectory).readCredentials("coordinator-0");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesKeyOfReplacedNode(boolean jdk) throws IOException {
+        MutualTls coordinatorTls = createTls(readCredentials("coordinator-0"), jdk);
+        replaceWorker(coordinatorTls);
 
-        assertRefused(MutualTls.create(current), MutualTls.create(own));
+        assertRefused(createTls(own, jdk), coordinatorTls);
+        assertRefused(coordinatorTls, createTls(own, jdk));
+
+        assertThat(transports.getLast().getReplacementNotice().join()).startsWith("worker-0 has been replaced");
+        String address = startNode(coordinatorTls);
+        startNode(createTls(readCredentials("worker-0"), jdk));
+        assertThat(callFromLastNode(address, new byte[1]).join()).hasSize(1);
+    }
+
+    @Test
+    void refusesReplacedKeyOnEstablishedConnection() throws IOException {
+        MutualTls coordinatorTls = MutualTls.create(readCredentials("coordinator-0"));
+        String address = startNode(coordinatorTls);
+        startNode(MutualTls.create(own));
+        callFromLastNode(address, new byte[1]).join();
+
+        replaceWorker(coordinatorTls);
+
+        assertThatThrownBy(callFromLastNode(address, new byte[1])::join).hasMessageContaining("has been replaced");
+        assertThat(requestCount).hasValue(1);
+    }
+
+    /** The coordinator's configuration lists no worker-1, as after its removal. */
+    @Test
+    @ExpectedToFail("K31: the key of a removed node stays valid until all certificates are rotated")
+    void refusesKeyOfRemovedNode() throws IOException {
+        Path path = directory.resolve("own");
+        ClusterConfiguration remaining = ClusterConfiguration.read(path);
+        ClusterInitializer.addNodes(path, List.of(), List.of(NodeAddress.parse("127.0.0.1:9000")));
+        MutualTls coordinatorTls = MutualTls.create(readCredentials("coordinator-0"));
+        recordGenerations(remaining, coordinatorTls);
+
+        assertRefused(coordinatorTls, MutualTls.create(readCredentials("worker-1")));
     }
 
     @Test
@@ -121,6 +153,23 @@ class TransportSecurityTest {
     /** The impostor trusts the cluster's authority, so that the refusal must come from the other side. */
     private NodeCredentials createImpostor() {
         return new NodeCredentials(own.caCertificate(), foreign.certificate(), foreign.privateKey());
+    }
+
+    private NodeCredentials readCredentials(String name) throws IOException {
+        return new ConfigurationDirectory(directory.resolve("own")).readCredentials(name);
+    }
+
+    private void replaceWorker(MutualTls informedTls) throws IOException {
+        recordGenerations(
+                ClusterInitializer.replaceNode(
+                        directory.resolve("own"), "worker-0", NodeAddress.parse("127.0.0.1:9000")),
+                informedTls);
+    }
+
+    private static void recordGenerations(ClusterConfiguration configuration, MutualTls tls) {
+        configuration
+                .nodes()
+                .forEach(node -> tls.getReplacedKeys().recordGeneration(node.name(), node.resolveGeneration()));
     }
 
     private void assertRefused(@Nullable MutualTls serverTls, @Nullable MutualTls clientTls) throws IOException {

@@ -1,11 +1,11 @@
 package org.gngtree.simulation;
 
-import org.gngtree.api.ClusterApi;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.cluster.membership.HistoryMarker;
@@ -39,9 +39,7 @@ class AbandonedEpochTest {
             for (SimulatedNode worker : workers) {
                 scripted.client.callNode(worker, api -> api.setRetention("later", 5, null));
                 List<DatasetStatus> datasets = scripted.client.callNode(worker, ClusterApi::listDatasets);
-                assertThat(datasets)
-                        .extracting(DatasetStatus::name)
-                        .containsExactlyInAnyOrder("earlier", "later");
+                assertThat(datasets).extracting(DatasetStatus::name).containsExactlyInAnyOrder("earlier", "later");
             }
         });
     }
@@ -107,7 +105,8 @@ class AbandonedEpochTest {
         List<SimulatedNode> coordinators = scripted.cluster.listNodes(node -> !node.isWorker());
         restartNodes(coordinators, () -> {
             changeLog.run();
-            coordinators.forEach(node -> listMarkers(node).forEach(node.getMachine().getDisk()::destroyFile));
+            coordinators.forEach(
+                    node -> listMarkers(node).forEach(node.getMachine().getDisk()::destroyFile));
         });
     }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryMarker {
     private static final String UNCONFIRMED_SUFFIX = "-unconfirmed";
-    private static final Pattern FILE_NAME = Pattern.compile("applied-(\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})(" + UNCONFIRMED_SUFFIX + ")?");
+    private static final Pattern FILE_NAME =
+            Pattern.compile("applied-(\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})(" + UNCONFIRMED_SUFFIX + ")?");
     private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
@@ -95,7 +96,8 @@ public final class HistoryMarker {
                     .map(match -> new AppliedRevision(
                             Long.parseLong(match.group(1)),
                             new HistoryPosition(
-                                    Long.parseUnsignedLong(match.group(2), 16), Long.parseLong(match.group(3))), match.group(4) != null))
+                                    Long.parseUnsignedLong(match.group(2), 16), Long.parseLong(match.group(3))),
+                            match.group(4) != null))
                     .max(Comparator.comparingLong(AppliedRevision::epoch)
                             .thenComparingLong(history -> history.position().revision()))
                     .orElse(AppliedRevision.NONE);
@@ -132,8 +134,8 @@ public final class HistoryMarker {
 
     private boolean saveFile(AppliedRevision history) throws IOException {
         HistoryPosition position = history.position();
-        String name =
-                "applied-" + history.epoch() + "-" + Long.toHexString(position.leaderId()) + "-" + position.revision() + (history.unconfirmed() ? UNCONFIRMED_SUFFIX : "");
+        String name = "applied-" + history.epoch() + "-" + Long.toHexString(position.leaderId()) + "-"
+                + position.revision() + (history.unconfirmed() ? UNCONFIRMED_SUFFIX : "");
         List<String> previousNames = savedName != null
                 ? List.of(savedName)
                 : disk.listFiles().stream().filter(HistoryMarker::isMarkerName).toList();

@@ -33,7 +33,6 @@ import org.gngtree.cluster.runtime.Tasks;
 /** One term of this coordinator as the leader: fenced commits, and the heartbeats received during the term. */
 public final class Leadership {
 
-
     private final NodeContext node;
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;

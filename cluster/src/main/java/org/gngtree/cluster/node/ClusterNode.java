@@ -3,6 +3,7 @@ package org.gngtree.cluster.node;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -146,6 +147,15 @@ public final class ClusterNode {
         if (coordinator != null) {
             coordinator.start();
         }
+    }
+
+    /** Has {@code listener}, which must not block, called with every member whenever the members of the catalog change. */
+    public void addMemberListener(Consumer<NodeDescriptor> listener) {
+        node.catalogClient().addListener(updated -> {
+            if (!updated.members().equals(node.getCatalog().members())) {
+                updated.members().values().forEach(member -> listener.accept(member.descriptor()));
+            }
+        });
     }
 
     /** Returns a future that completes, with the reason, if this process must end because a replacement has its name. */

@@ -205,7 +205,8 @@ final class RatisMember implements Closeable {
     /** The election timeout follows the measured speed of the disks, and its upper bound covers two flushes of the log. */
     Duration getCommitTimeout() {
         return Duration.ofMillis(Math.max(
-                ReplicatedLog.MIN_COMMIT_TIMEOUT.toMillis(), division.properties().maxRpcTimeoutMs()));
+                ReplicatedLog.MIN_COMMIT_TIMEOUT.toMillis(),
+                division.properties().maxRpcTimeoutMs()));
     }
 
     /** A member that is being added is no voter until the joint configuration has ended. */

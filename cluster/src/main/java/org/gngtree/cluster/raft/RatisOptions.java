@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,6 @@ public record RatisOptions(
      */
     public record Member(String name, long generation, String raftAddress, String transportAddress) {}
 
-    /** PEM files; the private key is in PKCS#8 format. */
-    public record Tls(Path caCertificate, Path certificate, Path privateKey) {}
+    /** The paths are PEM files; the private key is in PKCS#8 format. */
+    public record Tls(TrustManager trustManager, Path certificate, Path privateKey) {}
 }

@@ -10,6 +10,7 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.security.TlsConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -63,11 +64,14 @@ final class RatisSettings {
         if (tls != null) {
             GrpcConfigKeys.TLS.setConf(
                     parameters,
-                    new GrpcTlsConfig(
-                            tls.privateKey().toFile(),
-                            tls.certificate().toFile(),
-                            tls.caCertificate().toFile(),
-                            true));
+                    GrpcTlsConfig.newBuilder()
+                            .setPrivateKey(
+                                    new TlsConf.PrivateKeyConf(tls.privateKey().toFile()))
+                            .setKeyCertificates(new TlsConf.CertificatesConf(
+                                    tls.certificate().toFile()))
+                            .setTrustManager(tls.trustManager())
+                            .setMutualTls(true)
+                            .build());
         }
         return new GrpcFactory(parameters);
     }

@@ -4,7 +4,10 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +16,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private String peerAddress;
     private @Nullable Channel channel;
     private @Nullable IOException closeCause;
+    private ReplacedKeys.@Nullable Owner peerKeyOwner;
     private boolean awaitingHello;
     private long nextCallId;
     private int activeRequestCount;
@@ -136,12 +142,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (closeCause != null || (awaitingHello && frame.type() != Frame.Type.HELLO)) {
             return;
         }
+        Optional<String> keyRefusal = owner.getAdmission().checkKey(peerKeyOwner);
+        if (keyRefusal.isPresent()) {
+            refuseKey(keyRefusal.get());
+            return;
+        }
         switch (frame.type()) {
             case HELLO -> receiveHello(frame);
-            case REFUSAL -> receiveRefusal(frame.getText());
+            case REFUSAL -> receiveRefusal(frame);
             case REQUEST -> receiveRequest(frame);
             case REPLY, FAILURE -> finishCall(frame);
             case HEARTBEAT -> {}
+        }
+    }
+
+    /** The requests that are queued on an outgoing connection must not reach a replaced key. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            SSLSession session =
+                    context.pipeline().get(SslHandler.class).engine().getSession();
+            peerKeyOwner = ReplacedKeys.Owner.fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+            if (!awaitingHello) {
+                owner.getAdmission().checkKey(peerKeyOwner).ifPresent(reason -> failConnection(reason, null));
+            }
         }
     }
 
@@ -221,7 +245,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void receiveRefusal(String reason) {
+    /** Ignores all further frames. The peer closes the connection, or else the liveness check does. */
+    private void refuseKey(String reason) {
+        awaitingHello = true;
+        owner.removeConnection(peerAddress, this);
+        owner.getAdmission().logRefusal("refusing a connection: " + reason);
+        sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, Frame.REPLACED_KEY, reason));
+    }
+
+    private void receiveRefusal(Frame refusal) {
+        String reason = refusal.getText();
+        if (refusal.name().equals(Frame.REPLACED_KEY)) {
+            owner.getAdmission().getReplacementNotice().complete(reason);
+        }
         owner.getAdmission().logRefusal("%s refused the connection: %s".formatted(peerAddress, reason));
         closeConnection(reason, null);
         thread.eventLoop()

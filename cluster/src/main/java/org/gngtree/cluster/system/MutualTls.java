@@ -22,6 +22,7 @@ public final class MutualTls {
 
     private final SslContext clientContext;
     private final SslContext serverContext;
+    private final ReplacedKeys replacedKeys = new ReplacedKeys();
 
     /** Uses BoringSSL where its native library loads, and otherwise the JDK. journal/transport.md compares them. */
     public static MutualTls create(NodeCredentials credentials) throws SSLException {
@@ -39,6 +40,11 @@ public final class MutualTls {
                 .clientAuth(ClientAuth.REQUIRE);
         clientContext = buildContext(client, credentials, provider);
         serverContext = buildContext(server, credentials, provider);
+    }
+
+    /** Returns the keys that a transport refuses, also on established connections. The caller keeps them current. */
+    public ReplacedKeys getReplacedKeys() {
+        return replacedKeys;
     }
 
     SslHandler createHandler(ByteBufAllocator allocator, boolean client) {

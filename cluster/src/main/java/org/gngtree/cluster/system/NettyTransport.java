@@ -81,6 +81,11 @@ public final class NettyTransport implements Transport, Closeable {
         acceptor.startAccepting();
     }
 
+    /** Returns a future that completes, with the reason, once a peer has refused this node's key as replaced. */
+    public CompletableFuture<String> getReplacementNotice() {
+        return admission.getReplacementNotice();
+    }
+
     /** Releases the port and closes all connections, which fails their calls. */
     @Override
     public void close() throws IOException {

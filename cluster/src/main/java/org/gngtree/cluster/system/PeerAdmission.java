@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.Release;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ final class PeerAdmission {
 
     private final TransportOptions options;
     private final Map<String, String> releasesByAddress = new ConcurrentHashMap<>();
+    private final CompletableFuture<String> replacementNotice = new CompletableFuture<>();
     private final Set<String> loggedWarnings = new HashSet<>();
     private long intervalStartNanoTime = System.nanoTime();
 
@@ -60,6 +63,18 @@ final class PeerAdmission {
                 fields.group("node"), options.nodeNamesByAddress().getOrDefault(address, "the node"));
         return Optional.of("%s at %s runs release %s, but %s runs %s; install the same release on all nodes"
                 .formatted(name, address, release, ownName, Release.NUMBER));
+    }
+
+    /** Returns the reason to refuse the key of {@code owner}, which is null without TLS. */
+    Optional<String> checkKey(ReplacedKeys.@Nullable Owner owner) {
+        MutualTls tls = options.tls();
+        return tls == null || owner == null
+                ? Optional.empty()
+                : tls.getReplacedKeys().checkOwner(owner);
+    }
+
+    CompletableFuture<String> getReplacementNotice() {
+        return replacementNotice;
     }
 
     Optional<String> findRelease(String address) {

@@ -17,6 +17,9 @@ import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.util.ProtoUtils;
+import org.gngtree.cluster.system.NodeTrustManager;
+import org.gngtree.cluster.system.PemFiles;
+import org.gngtree.cluster.system.ReplacedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -30,13 +33,15 @@ class RaftPortTest {
     @TempDir
     Path root;
 
+    private final ReplacedKeys replacedKeys = new ReplacedKeys();
+
     /** Member 2 trusts the others, but they do not trust its certificate, as a client or as a server. */
     @Test
     void memberWithUntrustedCertificateIsExcluded() throws Exception {
         RatisOptions.Tls trusted = createSelfSignedCredentials("trusted");
         RatisOptions.Tls foreign = createSelfSignedCredentials("foreign");
         RatisOptions.Tls untrusted =
-                new RatisOptions.Tls(trusted.caCertificate(), foreign.certificate(), foreign.privateKey());
+                new RatisOptions.Tls(trusted.trustManager(), foreign.certificate(), foreign.privateKey());
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             group.setCredentials(index -> trusted);
             group.startGroup(10);
@@ -53,6 +58,21 @@ class RaftPortTest {
             group.healLinks();
             group.setCredentials(index -> trusted);
             group.startGroup(10);
+        }
+    }
+
+    @Test
+    void membersWithReplacedKeyElectNoLeader() throws Exception {
+        RatisOptions.Tls credentials = createSelfSignedCredentials("replaced");
+        replacedKeys.recordGeneration("replaced", 1);
+        try (LoopbackGroup group = new LoopbackGroup(root, 2)) {
+            group.setCredentials(_ -> credentials);
+
+            group.startMembers(0, 1);
+
+            group.awaitOpenPort(0);
+            group.awaitOpenPort(1);
+            group.assertNoLeader();
         }
     }
 
@@ -113,7 +133,7 @@ class RaftPortTest {
         Path certificate = writePem(
                 name + ".pem", "CERTIFICATE", store.getCertificate("key").getEncoded());
         return new RatisOptions.Tls(
-                certificate,
+                new NodeTrustManager(PemFiles.readCertificate(certificate), replacedKeys),
                 certificate,
                 writePem(
                         name + ".key",

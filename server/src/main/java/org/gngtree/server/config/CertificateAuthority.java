@@ -33,6 +33,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.gngtree.cluster.system.PemFiles;
+import org.gngtree.cluster.system.ReplacedKeys;
 
 /**
  * The private certificate authority of one cluster. It issues EC P-256 node certificates and is thread-safe.
@@ -88,7 +89,8 @@ final class CertificateAuthority {
             KeyPair nodeKeys = generateKeys();
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X509v3CertificateBuilder certificate = startCertificate(
-                            new X500Principal("CN=" + node.name()), nodeKeys.getPublic())
+                            new ReplacedKeys.Owner(node.name(), node.resolveGeneration()).toPrincipal(),
+                            nodeKeys.getPublic())
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

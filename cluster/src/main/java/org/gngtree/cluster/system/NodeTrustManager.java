@@ -1,0 +1,84 @@
+package org.gngtree.cluster.system;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** Trusts the certificates of one authority, except for {@link ReplacedKeys}. It serves the Raft port. */
+public final class NodeTrustManager extends X509ExtendedTrustManager {
+    private final X509ExtendedTrustManager authority;
+    private final ReplacedKeys replacedKeys;
+
+    public NodeTrustManager(X509Certificate caCertificate, ReplacedKeys replacedKeys) throws IOException {
+        this.replacedKeys = replacedKeys;
+        try {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setCertificateEntry("ca", caCertificate);
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(store);
+            authority = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+        } catch (GeneralSecurityException exception) {
+            throw new IOException("cannot load the certificate authority: " + exception.getMessage(), exception);
+        }
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        authority.checkClientTrusted(chain, authType);
+        checkNotReplaced(chain);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
+            throws CertificateException {
+        authority.checkClientTrusted(chain, authType, socket);
+        checkNotReplaced(chain);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+            throws CertificateException {
+        authority.checkClientTrusted(chain, authType, engine);
+        checkNotReplaced(chain);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        authority.checkServerTrusted(chain, authType);
+        checkNotReplaced(chain);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
+            throws CertificateException {
+        authority.checkServerTrusted(chain, authType, socket);
+        checkNotReplaced(chain);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+            throws CertificateException {
+        authority.checkServerTrusted(chain, authType, engine);
+        checkNotReplaced(chain);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+        return authority.getAcceptedIssuers();
+    }
+
+    private void checkNotReplaced(X509Certificate[] chain) throws CertificateException {
+        Optional<String> refusal = replacedKeys.checkOwner(ReplacedKeys.Owner.fromCertificate(chain[0]));
+        if (refusal.isPresent()) {
+            throw new CertificateException(refusal.get());
+        }
+    }
+}
