@@ -8,6 +8,8 @@
 
 **Fix.** `find_axis_order` refuses a word that identifies one column in both lists, at different indexes. It lacked the check of distant integers too ([K8](K8-distant-collisions.md)).
 
-**Cost.** Such a frame must be renamed, or passed as an array.
+**Same kind.** The command line lacked a rule of Python: it stored `frame[[2, 0, 1]]` by position beside rows without names, and recorded that order. Such imports and query files are now refused.
 
-**Test.** `test_names_that_resemble_other_axes_are_refused`.
+**Cost.** Such a frame must be renamed, or passed as an array, and such a file needs `--vector-column`.
+
+**Tests.** `test_names_that_resemble_other_axes_are_refused` and `RepeatedImportIT.permutedDefaultNamesAreRefusedBesideRowsWithoutNames`.

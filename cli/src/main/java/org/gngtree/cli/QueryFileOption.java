@@ -11,6 +11,7 @@ import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
+import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.LocalFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -89,12 +90,12 @@ final class QueryFileOption {
                     /* allowsIntegerColumns= */ true,
                     List.of());
             try {
-                return QueryFile.readKnnQueries(
-                        file,
-                        columns.isEmpty() && needsAxisNames(options)
-                                ? options.withColumnOrder(columnOrder.get())
-                                : options,
-                        k);
+                List<InputFile> inputs = List.of(LocalFile.describeFile(file));
+                if (columns.isEmpty() && needsAxisNames(inputs, options)) {
+                    options = options.withColumnOrder(columnOrder.get());
+                    VectorFiles.checkPositions(VectorFiles.inspectFiles(inputs, options));
+                }
+                return QueryFile.readKnnQueries(file, options, k);
             } catch (InvalidVectorFileException exception) {
                 throw new IOException(translateOptionNames(String.valueOf(exception.getMessage())), exception);
             }
@@ -108,11 +109,9 @@ final class QueryFileOption {
         return QueryFile.readQueries(file);
     }
 
-    private boolean needsAxisNames(ReadOptions options) throws IOException {
+    private boolean needsAxisNames(List<InputFile> inputs, ReadOptions options) throws IOException {
         try {
-            return !VectorFiles.open(List.of(LocalFile.describeFile(file)), options)
-                    .getColumnNames()
-                    .isEmpty();
+            return !VectorFiles.open(inputs, options).getColumnNames().isEmpty();
         } catch (InvalidVectorFileException exception) {
             // The names can decide which line of delimited text is the header.
             if (VectorFormat.findFormat(file.toString()).equals(Optional.of(VectorFormat.CSV))) {

@@ -467,6 +467,21 @@ class RepeatedImportIT {
     }
 
     @Test
+    void permutedDefaultNamesAreRefusedBesideRowsWithoutNames() throws IOException {
+        Path permuted = writeFile("2.jsonl", "{\"1\": 4.5, \"0\": 3.5}\n");
+        Path unnamed = writeFile("1.csv", "1.5,2.5\n");
+        runImport(unnamed, permuted).assertFailure("2.jsonl", "default column names");
+        assertRowCount(runImport(unnamed), 1);
+
+        runImport(permuted).assertFailure("2.jsonl", "default column names");
+        runImport(writeFile("3.csv", "5.5,6.5\n"), permuted).assertFailure("2.jsonl", "default column names");
+        CommandResult.runInProcess("local", "scan", unnamed, "--file", permuted, "--k=1")
+                .assertFailure("default column names", "--query-column");
+        assertRowCount(runImport(permuted, "--vector-column=0,1"), 2);
+        assertRowCount(runImport(unnamed, permuted), 4);
+    }
+
+    @Test
     void integersThatCollideAcrossTasksOfTheWorkersAreRefused() throws IOException {
         writeFile("1.csv", "1700000000\n");
         writeFile("2.csv", "1700000001\n");

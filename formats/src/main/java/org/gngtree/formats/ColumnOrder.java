@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** How the vector columns of a file relate to the names of the axes that earlier files have set. */
 public enum ColumnOrder {
@@ -40,6 +41,16 @@ public enum ColumnOrder {
             return POSITIONAL;
         }
         return isPermutation(keys, axisKeys) ? PERMUTED : OVERLAPPING;
+    }
+
+    /** Returns whether {@code names} are 0, 1, 2 and so on, which pandas gives to unnamed columns, in another order. */
+    static boolean isPermutedNumbering(List<String> names) {
+        return compareNames(
+                        names,
+                        IntStream.range(0, names.size())
+                                .mapToObj(String::valueOf)
+                                .toList())
+                == PERMUTED;
     }
 
     /** Returns whether a word identifies one column in both lists, but at different indexes. */

@@ -67,6 +67,9 @@ public final class VectorFiles implements RowSource {
             }
         }
         checkColumnOrder(files);
+        if (files.stream().anyMatch(file -> file.columnNames().size() <= 1)) {
+            checkPositions(files);
+        }
         return new VectorFiles(files);
     }
 
@@ -138,6 +141,20 @@ public final class VectorFiles implements RowSource {
                 for (long row = 0; row < file.rowCount(); row += batchRowCount) {
                     cursor.readRows(row, (int) Math.min(batchRowCount, file.rowCount() - row), values, 0);
                 }
+            }
+        }
+    }
+
+    /** Refuses {@code files} that cannot be matched by position to rows without column names. */
+    public static void checkPositions(List<VectorFile> files) throws InvalidVectorFileException {
+        for (VectorFile file : files) {
+            if (file.options().vectorColumns().isEmpty()
+                    && file.options().columnOrder().isEmpty()
+                    && ColumnOrder.isPermutedNumbering(file.columnNames())) {
+                throw new InvalidVectorFileException(
+                        file.input().getLocation(),
+                        "has the default column names in the order " + ColumnSelection.formatNames(file.columnNames())
+                                + ", and the other rows have no names; list the columns in their order with --vector-column");
             }
         }
     }

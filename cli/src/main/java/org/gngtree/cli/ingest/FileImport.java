@@ -181,6 +181,7 @@ public final class FileImport {
                     files.stream().map(VectorFile::input).toList(),
                     settings.readOptions().withColumnOrder(names.get()));
         }
+        VectorFiles.checkPositions(files);
         return files;
     }
 
