@@ -11,7 +11,7 @@ failed builds with the missing ids. No answer was wrong. In the other order it a
 state of [K4](K4-three-destroyed-disks.md), and the cluster reports it in the same way. The tester's script therefore still fails for that order.
 
 A restore of all nodes leaves no trace of the later history, so the cluster cannot know that it is giving out ids and version numbers again. A forced recovery
-skips them, as the procedure says.
+skips them, as the procedure says; [K132](K132-restore-reuses-ids.md) covers a repeated restore.
 
 **Cost.** None.
 

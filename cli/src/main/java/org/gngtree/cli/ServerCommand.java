@@ -3,7 +3,6 @@ package org.gngtree.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.gngtree.api.NodeRole;
 import org.gngtree.cli.console.CommandFailure;
@@ -74,8 +73,7 @@ abstract sealed class ServerCommand implements Callable<Integer> {
         @Override
         void runNode() throws IOException {
             if (forceRecovery) {
-                console.printResult(
-                        Map.of("last_entry", NodeServer.forceRecovery(configurationDirectory, name, dataDirectory)));
+                console.printResult(NodeServer.forceRecovery(configurationDirectory, name, dataDirectory));
             } else {
                 super.runNode();
             }

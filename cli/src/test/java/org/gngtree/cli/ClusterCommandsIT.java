@@ -290,6 +290,70 @@ class ClusterCommandsIT {
     }
 
     /** Also updates {@link #endpoints}. */
+    /** Follows the manual's procedure twice with one backup, which has no record of the first recovery. */
+    @Test
+    void repeatedRestoreReusesNoId() throws Exception {
+        runClusterCommand("start", "--coordinators", 1, "--workers", 1);
+        long lastFileId = appendFile();
+        runClusterCommand("stop");
+        Path nodes = clusterDirectory.resolve("nodes");
+        Path backup = directory.resolve("backup");
+        copyDirectory(nodes, backup);
+
+        long previousIdFloor = 0;
+        for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
+            Files.move(nodes, directory.resolve("discarded-" + restoreIndex));
+            copyDirectory(backup, nodes);
+            long idFloor = forceRecovery();
+            if (idFloor <= previousIdFloor) {
+                idFloor = forceRecovery();
+            }
+            runClusterCommand("start");
+            long fileId = appendFile();
+            runClusterCommand("stop");
+
+            assertThat(idFloor).isGreaterThan(lastFileId);
+            assertThat(fileId).isEqualTo(idFloor + 1);
+            previousIdFloor = idFloor;
+            lastFileId = fileId;
+        }
+    }
+
+    /** Returns the id of the new file. */
+    private long appendFile() {
+        runApiCommand("dataset", "generate", "prints", "--count", 10, "--dimension", 2)
+                .assertSuccess();
+        return runApiCommand("dataset", "files", "prints")
+                .parseJson()
+                .findValues("id")
+                .getLast()
+                .asLong();
+    }
+
+    /** Returns the reported {@code id_floor}. */
+    private long forceRecovery() {
+        return CommandResult.runInProcess(
+                        "coordinator",
+                        "--configuration",
+                        clusterDirectory,
+                        "--name",
+                        "coordinator-0",
+                        "--data-directory",
+                        clusterDirectory.resolve("nodes/coordinator-0"),
+                        "--force-recovery",
+                        "--json")
+                .parseJson()
+                .required("id_floor")
+                .asLong();
+    }
+
+    private static void copyDirectory(Path source, Path target) throws Exception {
+        assertThat(new ProcessBuilder("cp", "-a", source.toString(), target.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     private JsonNode runClusterCommand(String subcommand, Object... options) throws Exception {
         Stream<Object> arguments = Stream.of("cluster", subcommand, "--directory", clusterDirectory, "--json");
         JsonNode status = launcher.runCommand(

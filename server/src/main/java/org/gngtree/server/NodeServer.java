@@ -15,6 +15,7 @@ import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.cluster.query.QueryWarmUp;
 import org.gngtree.cluster.raft.RatisLog;
 import org.gngtree.cluster.raft.RatisOptions;
+import org.gngtree.cluster.raft.RecoveryResult;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.system.DirectoryDisk;
@@ -77,12 +78,8 @@ public final class NodeServer {
         }
     }
 
-    /**
-     * Applies {@link RatisLog#forceRecovery} to the stopped coordinator {@code nodeName}.
-     *
-     * @return a description of the last log entry that was kept
-     */
-    public static String forceRecovery(Path configurationDirectory, String nodeName, Path dataDirectory)
+    /** Applies {@link RatisLog#forceRecovery} to the stopped coordinator {@code nodeName}. */
+    public static RecoveryResult forceRecovery(Path configurationDirectory, String nodeName, Path dataDirectory)
             throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
         if (server.node.role() != NodeRole.COORDINATOR) {

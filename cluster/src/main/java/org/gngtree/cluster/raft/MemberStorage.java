@@ -171,8 +171,11 @@ final class MemberStorage {
                 false);
     }
 
-    /** Starts a new epoch whose first entry makes this member the only voter. The storage must be opened again. */
-    void appendRecoveryEntry() throws IOException {
+    /**
+     * Starts a new epoch whose first entry makes this member the only voter, and returns the term of that entry. The
+     * storage must be opened again.
+     */
+    long appendRecoveryEntry() throws IOException {
         List<String> names = options.getMemberNames();
         storeEpochs(knownEpochs.withRecovery(state.term(), names.indexOf(options.name()), names.size()));
         long term = Epochs.getFirstTerm(knownEpochs.findHighestEpoch());
@@ -190,6 +193,7 @@ final class MemberStorage {
         Files.deleteIfExists(layout.getDamageMarkerFile());
         clearWitnesses();
         RecoveryPermit.writePermit(layout);
+        return term;
     }
 
     private void storeEpochs(KnownEpochs epochs) throws IOException {

@@ -50,18 +50,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
      * only voter, with the log that it has. Other coordinators discard their logs and join when they start. Commands
      * that are not in this coordinator's log are lost. Only its next start, within {@link RecoveryPermit#LIFETIME},
      * proceeds without the other coordinators.
-     *
-     * @return a description of the last entry that was kept
      */
-    public static String forceRecovery(RatisOptions options) throws IOException {
+    public static RecoveryResult forceRecovery(RatisOptions options) throws IOException {
         MemberStorage storage = MemberStorage.openStorage(options, true);
         LogPosition position = storage.getState().position();
         if (position.equals(LogPosition.EMPTY)) {
             throw new IOException("the Raft log in " + options.directory()
                     + " is empty; force the recovery on a coordinator that has data");
         }
-        storage.appendRecoveryEntry();
-        return position.toString();
+        return new RecoveryResult(position.toString(), storage.appendRecoveryEntry());
     }
 
     @Override

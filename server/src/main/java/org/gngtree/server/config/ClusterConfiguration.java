@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.gngtree.api.NodeRole;
+import org.gngtree.cluster.config.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +26,14 @@ import org.jspecify.annotations.Nullable;
 public record ClusterConfiguration(
         int formatVersion,
         UUID clusterId,
-        long repairDelaySeconds,
-        long scrubIntervalSeconds,
+        Long repairDelaySeconds,
+        Long scrubIntervalSeconds,
         @Nullable SecurityConfiguration security,
         List<NodeConfiguration> nodes) {
     static final int FORMAT_VERSION = 1;
+
+    /** Supplies the values of omitted fields. */
+    static final ClusterSettings DEFAULTS = ClusterSettings.createDefault(List.of(), 0, 0);
 
     /** About 285 years, which timers can still count in nanoseconds. */
     private static final long MAX_DELAY_SECONDS = 9_000_000_000L;
@@ -37,6 +42,10 @@ public record ClusterConfiguration(
         if (clusterId == null || nodes == null) {
             throw new IllegalArgumentException("cluster_id and nodes are required");
         }
+        repairDelaySeconds = Objects.requireNonNullElse(
+                repairDelaySeconds, DEFAULTS.repairDelay().toSeconds());
+        scrubIntervalSeconds = Objects.requireNonNullElse(
+                scrubIntervalSeconds, DEFAULTS.scrubInterval().toSeconds());
         if (Math.min(repairDelaySeconds, scrubIntervalSeconds) < 1
                 || Math.max(repairDelaySeconds, scrubIntervalSeconds) > MAX_DELAY_SECONDS) {
             throw new IllegalArgumentException(

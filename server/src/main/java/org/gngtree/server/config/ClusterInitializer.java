@@ -11,7 +11,6 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.NodeRole;
-import org.gngtree.cluster.config.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +100,11 @@ public final class ClusterInitializer {
                     "%s already contains a cluster.json; use another directory, or --add to add nodes"
                             .formatted(directory));
         }
-        ClusterSettings defaults = ClusterSettings.createDefault(List.of(), 0, 0);
         return new ClusterConfiguration(
                 ClusterConfiguration.FORMAT_VERSION,
                 UUID.randomUUID(),
-                defaults.repairDelay().toSeconds(),
-                defaults.scrubInterval().toSeconds(),
+                ClusterConfiguration.DEFAULTS.repairDelay().toSeconds(),
+                ClusterConfiguration.DEFAULTS.scrubInterval().toSeconds(),
                 security,
                 nodes);
     }

@@ -111,6 +111,20 @@ class ClusterInitializerTest {
     }
 
     @Test
+    void omittedDelaysHaveTheirDefaults() throws IOException {
+        ClusterConfiguration created = createMultiMachineCluster();
+        Path file = directory.resolve("cluster.json");
+        Files.write(
+                file,
+                Files.readAllLines(file).stream()
+                        .filter(line -> !line.contains("_seconds"))
+                        .toList());
+
+        assertThat(ClusterConfiguration.read(directory))
+                .isEqualTo(created.withMaintenance(Duration.ofSeconds(300), Duration.ofSeconds(21_600)));
+    }
+
+    @Test
     void refusesDelaysThatTimersCannotCount() throws IOException {
         ClusterConfiguration created = createMultiMachineCluster();
         Duration longest = Duration.ofSeconds(9_000_000_000L);
