@@ -111,6 +111,14 @@ class ReleaseArchiveIT {
         assertThat(output.out() + output.err()).doesNotContain("gngtree");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator", "worker"})
+    void unitHasItsOwnSchedulingGroup(String role) {
+        assertThat(homeDirectory.resolve("systemd/gngtree-" + role + "@.service"))
+                .content()
+                .contains("\nCPUWeight=");
+    }
+
     /** Runs a command in the temporary directory and asserts that it succeeds. */
     private static CommandResult runCommand(Map<String, String> environment, Object program, Object... arguments)
             throws Exception {
