@@ -1,6 +1,6 @@
 # K18: a saturating query load starved a build
 
-**Found in** the project's own records ([processor-shares](processor-shares.md)). **Improved, but not shown to be fixed:** the margin on one machine is small.
+**Found in** the project's own records ([processor-shares](processor-shares.md)).
 
 **Symptom.** On 40 machines a build stood at 25% after 438 s. On one machine it took 10 to 12 times as long as without load.
 
@@ -23,8 +23,24 @@ figure is the effect of one change.
 
 The loaded build takes a third less time. But the old commit passes the script too, and the ratios overlap.
 
-**Cost.** Under this overload the cluster answers **less than half as many queries.** The reservation alone cannot explain that, since it takes a fifth of the time, during half
-of the load. These clients repeat a refused query at once, so the additional refusals may be using the cores. Neither the cause nor the commit was isolated.
+**A regression.** Under this overload the cluster answered less than half as many queries. The clients repeat a refused query at once, and the HTTP threads that refuse it run at the normal
+priority: they took 47 to 77% of each core, against 29 to 49% in 0.3.0. The reservation made that worse. It demotes searches while the compiler or a build is behind, and the time
+that they give up went to refusals instead. With only the demotion switched off, the answers doubled.
 
-**Test.** `BackgroundReservationTest.runnableBackgroundGetsAQuarterOfTheSearchTime` checks the rule, and `BackgroundThreadsTest` its input. There is no expected failure: the
-slowdown of a real build is a time, and the simulation has no competition for processors.
+**Fix.** [K19's queue](K19-worker-loss-under-load.md) holds the requests above the limit without using a processor. For clients that exceed the queue or outlast it, a node that sends over 100 refusals a second
+pauses each refused connection for up to 1 s. The refusal is sent at once, so a client that obeys `Retry-After` is not delayed.
+
+| Measured, on 4 unshared cores each | Rebuild under load, s | Ratio; the limit is 10 | Answers a second | Refusals a second |
+|---|---|---|---|---|
+| 0.3.0, with a record of every reply | 54 | 11.6 | 86 | 1,270 |
+| `79d2040`, with that record; without it | 33; 24 | 8.9; 6.4 | 37; 44 | 2,850; 3,390 |
+| `79d2040` without the demotion | 30, 35 | 6.7, 9.1 | 80, 79 | 2,060, 1,710 |
+| Fixed | 13, 13, 16 | 3.1, 3.0, 4.4 | 135, 115, 120 | 0 |
+
+The script's 128 clients all fit into the queue. With 1,000 clients, one run each, the rebuild took 35 s before and 16 s after, which is 8.6 and 4.2 times its idle time. Answers rose from about 21 to 59 a second,
+and refusals fell from about 2,500 to 540.
+
+**Cost.** During such an overload, any request on a paused connection waits up to 1 s. A client that opens a new connection for each attempt is not slowed.
+
+**Tests.** `RefusalThrottleTest.clientThatRepeatsAtOnceIsRefusedAtTheLimitedRate` fails without the pause. `BackgroundReservationTest.runnableBackgroundGetsAQuarterOfTheSearchTime` checks the
+reservation, and `BackgroundThreadsTest` its input.

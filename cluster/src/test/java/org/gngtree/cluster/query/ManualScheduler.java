@@ -12,6 +12,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 public final class ManualScheduler implements Scheduler {
     private final Queue<StartedWork> startedWork = new ArrayDeque<>();
     private long nanoTime;
+    private volatile CompletableFuture<CompletableFuture<Void>> nextTimer = new CompletableFuture<>();
 
     public void advanceTime(Duration duration) {
         nanoTime += duration.toNanos();
@@ -49,7 +50,15 @@ public final class ManualScheduler implements Scheduler {
 
     @Override
     public CompletableFuture<Void> startTimer(Duration delay) {
-        return new CompletableFuture<>();
+        CompletableFuture<Void> timer = new CompletableFuture<>();
+        nextTimer.complete(timer);
+        return timer;
+    }
+
+    /** Returns a future of the next timer that is started. A timer expires only if the test completes it. */
+    public CompletableFuture<CompletableFuture<Void>> watchNextTimer() {
+        nextTimer = new CompletableFuture<>();
+        return nextTimer;
     }
 
     @Override

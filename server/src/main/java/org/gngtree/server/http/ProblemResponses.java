@@ -3,6 +3,7 @@ package org.gngtree.server.http;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Renders errors as RFC 9457 problem details. */
 final class ProblemResponses {
     static final String CONTENT_TYPE = "application/problem+json";
+    static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
     private ProblemResponses() {}
 
@@ -33,7 +35,7 @@ final class ProblemResponses {
             throws IOException {
         ErrorCode code = error.getCode();
         if (code.isRetryable()) {
-            response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
+            response.getHeaders().put(HttpHeader.RETRY_AFTER, RETRY_AFTER.toSeconds());
         }
         if (code == ErrorCode.UNAUTHENTICATED) {
             response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");

@@ -40,6 +40,7 @@ final class RequestHandler extends Handler.Abstract {
     private final Admission admission;
     private final RequestMonitor monitor;
     private final ActiveRequests activeRequests = new ActiveRequests();
+    private final RefusalThrottle refusalThrottle = new RefusalThrottle(System.nanoTime());
 
     RequestHandler(Router router, AccessControl accessControl, Admission admission, RequestMonitor monitor) {
         this.router = router;
@@ -66,7 +67,10 @@ final class RequestHandler extends Handler.Abstract {
                     LOGGER.warn("a response failed after its status was sent: {}", error.getMessage());
                     throw new IOException(error);
                 }
-                ProblemResponses.sendProblem(response, exchange.getBody(), error, callback);
+                Callback completion = error.getCode() == ErrorCode.OVERLOADED
+                        ? refusalThrottle.delayCompletion(request, callback)
+                        : callback;
+                ProblemResponses.sendProblem(response, exchange.getBody(), error, completion);
             }
         } catch (IOException | UncheckedIOException | JacksonException exception) {
             LOGGER.debug("cannot send the response to {}", request.getHttpURI().getPath(), exception);

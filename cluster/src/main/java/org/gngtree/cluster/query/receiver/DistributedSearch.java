@@ -1,5 +1,6 @@
 package org.gngtree.cluster.query.receiver;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -66,10 +67,13 @@ final class DistributedSearch {
         knnQueries.removeIf(query -> !(query instanceof Query.Knn));
         reserveAnswers(knnQueries, rowCount);
         Runnable interactiveSteps = () -> runInteractiveSteps(router, requested, plan);
+        // The other half of the timeout remains for the search.
+        Duration maxWait =
+                Duration.ofNanos(Math.min(QueryAdmission.MAX_WAIT.toNanos(), deadline.getRemainingNanos() / 2));
         if (knnQueries.size() == requested.size()) {
-            admission.runKnnSearch(interactiveSteps);
+            admission.runKnnSearch(maxWait, interactiveSteps);
         } else {
-            admission.runInteractiveSearch(interactiveSteps);
+            admission.runInteractiveSearch(maxWait, interactiveSteps);
         }
         for (List<QueryProgress> group : groupDeferredQueries()) {
             reserveAnswers(group.stream().map(QueryProgress::getQuery).toList(), rowCount);

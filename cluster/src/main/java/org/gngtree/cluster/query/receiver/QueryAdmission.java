@@ -2,11 +2,17 @@ package org.gngtree.cluster.query.receiver;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the searches of the requests that this node receives. Thread-safe.
@@ -15,6 +21,9 @@ import org.gngtree.cluster.runtime.Scheduler;
  * in socket buffers, which a worker's search scheduler does not measure. By Little's law, a node that runs as many
  * requests as it completes in {@link #TARGET_LATENCY} has that latency, so that count is the limit. See
  * journal/query-speed.md.
+ *
+ * <p>A fault or a restart lowers the capacity for longer than a burst lasts. Requests above the limit therefore wait in a queue,
+ * where they use no processor, until the backlog has proved to be permanent. See journal/K19-worker-loss-under-load.md.
  */
 final class QueryAdmission {
     /** The lowest limit in a small cluster, because a node that receives few requests also completes few. */
@@ -25,6 +34,12 @@ final class QueryAdmission {
 
     private static final int MIN_DIVIDED_REQUEST_LIMIT = 4;
 
+    /** The longest wait in the queue. */
+    static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+    /** In an older backlog no request is queued, because a queue that never drains only adds latency. */
+    static final Duration MAX_QUEUEING_DURATION = Duration.ofMinutes(2);
+
     private static final Duration TARGET_LATENCY = Duration.ofSeconds(1);
 
     /** The limit applies only to a backlog older than this, and thus neither to a burst nor during a failover. */
@@ -32,6 +47,8 @@ final class QueryAdmission {
 
     private final Scheduler scheduler;
     private final IntSupplier nodeCounter;
+    private final int maxRequestCount;
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
 
     /** When the searches of the last {@link #TARGET_LATENCY} succeeded, in ascending order. */
     private final Deque<Long> completionNanoTimes = new ArrayDeque<>();
@@ -47,66 +64,127 @@ final class QueryAdmission {
 
     private long refusalNanoTime;
 
-    QueryAdmission(Scheduler scheduler, IntSupplier nodeCounter) {
+    /** Creates an admission in which no request waits once {@code maxRequestCount} run or wait. */
+    QueryAdmission(Scheduler scheduler, IntSupplier nodeCounter, int maxRequestCount) {
         this.nodeCounter = nodeCounter;
         this.scheduler = scheduler;
+        this.maxRequestCount = maxRequestCount;
     }
 
-    /** Runs the steps of a request that use the interactive connections, or throws {@link ErrorCode#OVERLOADED}. */
-    void runInteractiveSearch(Runnable search) {
-        runSearch(search, /* isKnn= */ false);
+    /**
+     * Runs the steps of a request that use the interactive connections, or throws {@link ErrorCode#OVERLOADED}.
+     *
+     * @param maxWait how long the request may wait for its admission
+     */
+    void runInteractiveSearch(Duration maxWait, Runnable search) {
+        runSearch(maxWait, search, /* isKnn= */ false);
     }
 
     /** The same for kNN queries, which may use a quarter of the limit even while slow range queries fill it. */
-    void runKnnSearch(Runnable search) {
-        runSearch(search, /* isKnn= */ true);
+    void runKnnSearch(Duration maxWait, Runnable search) {
+        runSearch(maxWait, search, /* isKnn= */ true);
     }
 
-    private void runSearch(Runnable search, boolean isKnn) {
-        admitRequest(isKnn);
+    private void runSearch(Duration maxWait, Runnable search, boolean isKnn) {
+        Waiter waiter = admitOrEnqueue(maxWait, isKnn);
+        if (waiter != null && !new Tasks(scheduler).awaitDone(waiter.admission, maxWait)) {
+            refuseIfQueued(waiter);
+        }
         boolean hasSucceeded = false;
         try {
             search.run();
             hasSucceeded = true;
         } finally {
-            finishRequest(isKnn, hasSucceeded);
+            finishRequest(isKnn, hasSucceeded).forEach(admitted -> admitted.admission.complete(true));
         }
     }
 
-    private synchronized void admitRequest(boolean isKnn) {
+    /** Returns null if the request is admitted at once. */
+    private synchronized @Nullable Waiter admitOrEnqueue(Duration maxWait, boolean isKnn) {
         long nanoTime = scheduler.getNanoTime();
-        while (!completionNanoTimes.isEmpty() && nanoTime - completionNanoTimes.getFirst() > TARGET_LATENCY.toNanos()) {
-            completionNanoTimes.removeFirst();
-        }
-        int minLimit = Math.clamp(
-                MIN_CLUSTER_REQUEST_LIMIT / nodeCounter.getAsInt(), MIN_DIVIDED_REQUEST_LIMIT, MIN_REQUEST_LIMIT);
-        int limit = Math.max(minLimit, completionNanoTimes.size());
+        int limit = computeLimit();
         if (nanoTime - refusalNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
             refusalCount = 0;
         }
         // While many clients retry, a new burst would admit all of them at once.
-        if (runningCount <= limit / 2 && refusalCount < minLimit) {
+        if (runningCount <= limit / 2 && refusalCount < computeMinLimit()) {
             backlogStartNanoTime = nanoTime;
-        } else if (runningCount >= limit
-                && !(isKnn && runningKnnCount < limit / 4)
-                && nanoTime - backlogStartNanoTime > MAX_BACKLOG_DURATION.toNanos()) {
-            refusalCount++;
-            refusalNanoTime = nanoTime;
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "queries arrive faster than the cluster answers them: this node runs " + runningCount
-                            + " and completed " + completionNanoTimes.size() + " in the last "
-                            + TARGET_LATENCY.toSeconds() + " s; retry later");
         }
-        runningCount++;
-        runningKnnCount += isKnn ? 1 : 0;
+        long backlogNanos = nanoTime - backlogStartNanoTime;
+        if (backlogNanos <= MAX_BACKLOG_DURATION.toNanos() || isWithinLimit(limit, isKnn)) {
+            countStart(isKnn);
+            return null;
+        }
+        long expectedWaitNanos = (waiters.size() + 1) * TARGET_LATENCY.toNanos() / limit;
+        if (backlogNanos > MAX_QUEUEING_DURATION.toNanos()
+                || expectedWaitNanos > maxWait.toNanos()
+                || runningCount + waiters.size() >= maxRequestCount) {
+            throw recordRefusal();
+        }
+        Waiter waiter = new Waiter(isKnn, new CompletableFuture<>());
+        waiters.addLast(waiter);
+        return waiter;
     }
 
-    private synchronized void finishRequest(boolean isKnn, boolean hasSucceeded) {
+    /** Does nothing if {@code waiter} was admitted after its timeout. */
+    private synchronized void refuseIfQueued(Waiter waiter) {
+        if (waiters.remove(waiter)) {
+            throw recordRefusal();
+        }
+    }
+
+    /** Returns the waiters that are admitted instead, which the caller wakes outside the monitor. */
+    private synchronized List<Waiter> finishRequest(boolean isKnn, boolean hasSucceeded) {
         runningCount--;
         runningKnnCount -= isKnn ? 1 : 0;
         if (hasSucceeded) {
             completionNanoTimes.addLast(scheduler.getNanoTime());
         }
+        int limit = computeLimit();
+        List<Waiter> admitted = new ArrayList<>();
+        for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+            Waiter waiter = iterator.next();
+            if (isWithinLimit(limit, waiter.isKnn)) {
+                iterator.remove();
+                countStart(waiter.isKnn);
+                admitted.add(waiter);
+            }
+        }
+        return admitted;
     }
+
+    private int computeLimit() {
+        long nanoTime = scheduler.getNanoTime();
+        while (!completionNanoTimes.isEmpty() && nanoTime - completionNanoTimes.getFirst() > TARGET_LATENCY.toNanos()) {
+            completionNanoTimes.removeFirst();
+        }
+        return Math.max(computeMinLimit(), completionNanoTimes.size());
+    }
+
+    private int computeMinLimit() {
+        return Math.clamp(
+                MIN_CLUSTER_REQUEST_LIMIT / nodeCounter.getAsInt(), MIN_DIVIDED_REQUEST_LIMIT, MIN_REQUEST_LIMIT);
+    }
+
+    private boolean isWithinLimit(int limit, boolean isKnn) {
+        return runningCount < limit || (isKnn && runningKnnCount < limit / 4);
+    }
+
+    private void countStart(boolean isKnn) {
+        runningCount++;
+        runningKnnCount += isKnn ? 1 : 0;
+    }
+
+    private ApiException recordRefusal() {
+        refusalCount++;
+        refusalNanoTime = scheduler.getNanoTime();
+        return new ApiException(
+                ErrorCode.OVERLOADED,
+                "queries arrive faster than the cluster answers them: this node runs " + runningCount + ", queues "
+                        + waiters.size() + " and completed " + completionNanoTimes.size() + " in the last "
+                        + TARGET_LATENCY.toSeconds() + " s; retry later");
+    }
+
+    /** A queued request. {@code admission} completes once it counts as running. */
+    private record Waiter(boolean isKnn, CompletableFuture<Boolean> admission) {}
 }

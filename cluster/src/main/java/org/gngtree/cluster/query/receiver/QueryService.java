@@ -42,6 +42,13 @@ import org.jspecify.annotations.Nullable;
  * covers all shards of one version exactly once, or it is an error.
  */
 public final class QueryService {
+    /**
+     * No single query is queued once this many run or wait. With {@link #MAX_QUEUEING_BATCH_COUNT}, it leaves 32 of the HTTP server's 256
+     * concurrent queries, so that queued requests displace no kNN query.
+     */
+    private static final int MAX_QUEUEING_QUERY_COUNT = 192;
+
+    private static final int MAX_QUEUEING_BATCH_COUNT = 32;
 
     private final NodeContext node;
     private final CatalogReader catalogReader;
@@ -68,8 +75,8 @@ public final class QueryService {
         ConnectionWarmer.registerHandler(node);
         new SearchRelay(node, routes).registerHandler();
         IntSupplier nodeCounter = () -> node.getCatalog().members().size();
-        this.admission = new QueryAdmission(node.scheduler(), nodeCounter);
-        this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter);
+        this.admission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_QUERY_COUNT);
+        this.batchAdmission = new QueryAdmission(node.scheduler(), nodeCounter, MAX_QUEUEING_BATCH_COUNT);
     }
 
     /** Answers from the index. */

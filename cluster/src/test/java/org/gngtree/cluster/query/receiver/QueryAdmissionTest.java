@@ -17,7 +17,7 @@ class QueryAdmissionTest {
 
     private final ManualScheduler scheduler = new ManualScheduler();
     private int nodeCount = 5;
-    private final QueryAdmission admission = new QueryAdmission(scheduler, () -> nodeCount);
+    private final QueryAdmission admission = new QueryAdmission(scheduler, () -> nodeCount, 192);
 
     @Test
     void retriesOfRefusedRequestsAreNotAdmittedAsABurst() {
@@ -79,7 +79,7 @@ class QueryAdmissionTest {
         holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
             scheduler.advanceTime(LONG_BACKLOG);
             for (int index = 0; index < MIN_REQUEST_LIMIT + 5; index++) {
-                admission.runInteractiveSearch(() -> {});
+                admission.runInteractiveSearch(Duration.ZERO, () -> {});
             }
             holdRequests(6, () -> assertThat(isAdmitted()).isFalse());
             scheduler.advanceTime(Duration.ofSeconds(2));
@@ -95,7 +95,7 @@ class QueryAdmissionTest {
         holdRequests(MIN_REQUEST_LIMIT - 1, () -> {
             scheduler.advanceTime(LONG_BACKLOG);
             for (int index = 0; index < 100; index++) {
-                assertThatThrownBy(() -> admission.runInteractiveSearch(failingSearch))
+                assertThatThrownBy(() -> admission.runInteractiveSearch(Duration.ZERO, failingSearch))
                         .hasMessage("injected failure");
             }
             holdRequests(1, () -> assertThat(isAdmitted()).isFalse());
@@ -107,13 +107,13 @@ class QueryAdmissionTest {
         if (requestCount == 0) {
             action.run();
         } else {
-            admission.runInteractiveSearch(() -> holdRequests(requestCount - 1, action));
+            admission.runInteractiveSearch(Duration.ZERO, () -> holdRequests(requestCount - 1, action));
         }
     }
 
     private boolean isAdmitted() {
         try {
-            admission.runInteractiveSearch(() -> {});
+            admission.runInteractiveSearch(Duration.ZERO, () -> {});
             return true;
         } catch (ApiException error) {
             assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
@@ -125,7 +125,7 @@ class QueryAdmissionTest {
     private int countAdmittedKnnQueries() {
         AtomicInteger admittedCount = new AtomicInteger();
         try {
-            admission.runKnnSearch(() -> admittedCount.set(1 + countAdmittedKnnQueries()));
+            admission.runKnnSearch(Duration.ZERO, () -> admittedCount.set(1 + countAdmittedKnnQueries()));
         } catch (ApiException error) {
             assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
         }
