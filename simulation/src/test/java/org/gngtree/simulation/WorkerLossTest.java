@@ -2,6 +2,8 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.gngtree.simulation.runtime.SimulationRandom;
+import org.gngtree.simulation.workload.Importer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,7 +92,8 @@ class WorkerLossTest {
             }
         });
         scripted.runScenario(() -> {
-            scripted.importer.uploadDistinctRows(ROW_COUNT);
+            // The row calls of a query depend on the data.
+            new Importer(cluster, scripted.dataset, new SimulationRandom(1)).uploadDistinctRows(ROW_COUNT);
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
             assertThat(scenario.getVersion().shardCount()).isGreaterThan(6 * WORKER_COUNT);
             checks.run();

@@ -40,8 +40,13 @@ public final class Importer {
     private int keyCount;
 
     public Importer(SimulatedCluster cluster, DatasetHistory dataset) {
+        this(cluster, dataset, cluster.getRandom());
+    }
+
+    /** With its own {@code random}, the rows do not depend on the events that precede their import. */
+    public Importer(SimulatedCluster cluster, DatasetHistory dataset, SimulationRandom random) {
         this.client = new Client(cluster);
-        this.random = cluster.getRandom();
+        this.random = random;
         this.dataset = dataset;
         this.trace = cluster.getTrace();
     }

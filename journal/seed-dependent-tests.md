@@ -1,0 +1,16 @@
+# Two simulation tests depended on the random sequence
+
+Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. Neither case was a fault of the product.
+
+**`WorkerLossTest`** allows 6 row calls per query after the loss of two workers. Every answer was exact on all seeds, but the count depends on the drawn rows and on the shards of that pair.
+
+| Test | Calls per query | Failed seeds |
+|---|---|---|
+| One pair, rows from the simulator's sequence | 3.6 to 6.5 | 6 of 20 |
+| Each of the 20 pairs in turn | 5.0 to 6.2 | 1 of 20 |
+| The same, with rows from their own generator | 5.2 to 5.6 | 0 of 21 |
+
+The limit is unchanged. It now applies to the mean over all workers, so one pair may exceed it.
+
+**`HungDiskTest`** slowed a disk a million times, and waited an hour after restoring it. An operation keeps the delay that it has drawn, which in 1 of 100 draws can reach 6 hours. That
+fits the one failure that was seen; 60 other seeds did not repeat it. The disk now blocks until the test resumes it, and the hour's wait is gone. 100 seeds pass for each of its two tests.
