@@ -33,7 +33,7 @@ Neither version's column readers can be bounded by their settings.
 - `WorkerLossLimit` lets a task's running and lost attempts be at most two. A probe before each attempt keeps an earlier crash from counting.
   After two losses the task waits for one of those two workers to restart, and runs only there. It fails with 500, which clients do not retry, after five
   losses, or if neither returns within 10 minutes.
-- A footer is refused by its stored length before it is parsed. Several tasks could still parse one each at once, in no pool, so a worker now reserves it first.
+- A footer is refused by its stored length before it is parsed. Several tasks could still parse one each at once, in no pool, so a worker and the command now reserve it first.
 
 **Limits.** The count of losses is in the receiving node's memory. That node avoids the only task of a request and any retried
 task, but among many tasks it can be the first to be lost, and the client then repeats its request elsewhere. A page that is much

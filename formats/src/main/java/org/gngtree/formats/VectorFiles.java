@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import org.apache.commons.io.function.IOSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -253,11 +254,18 @@ public final class VectorFiles implements RowSource {
     /** A file that exceeds the budget is inspected alone. */
     private static VectorFile inspectWithinBudget(InputFile input, ReadOptions options, Semaphore mebibytes)
             throws IOException {
-        int permitCount = Math.clamp(
-                VectorFile.estimateDecoderBytes(input, options, DecoderLimit.HEAP) >> 20, 0, MAX_INSPECTION_MEBIBYTES);
+        long decoderBytes = runWithinBudget(
+                mebibytes,
+                ParquetFooter.estimateBytes(input, DecoderLimit.HEAP),
+                () -> VectorFile.estimateDecoderBytes(input, options, DecoderLimit.HEAP));
+        return runWithinBudget(mebibytes, decoderBytes, () -> VectorFile.inspectFile(input, options));
+    }
+
+    private static <T> T runWithinBudget(Semaphore mebibytes, long byteCount, IOSupplier<T> read) throws IOException {
+        int permitCount = Math.clamp(byteCount >> 20, 0, MAX_INSPECTION_MEBIBYTES);
         mebibytes.acquireUninterruptibly(permitCount);
         try {
-            return VectorFile.inspectFile(input, options);
+            return read.get();
         } finally {
             mebibytes.release(permitCount);
         }
