@@ -3,6 +3,9 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.gngtree.api.ErrorCode;
+import org.gngtree.cluster.membership.HistoryMarker;
+import org.gngtree.cluster.catalog.RecordCommit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -24,7 +27,6 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes lose power, and one of the three coordinators does not return, so that no leader can be elected. */
 class QuorumReadTest {
@@ -95,7 +97,7 @@ class QuorumReadTest {
     void commandThatChangesNoVersionDoesNotBlockQueries() {
         scripted.runUnchecked(() -> {
             buildFirstVersion();
-            cutPowerAtCommit(Command.class);
+            cutPowerAt(Command.class, /* isCommitted= */ true);
 
             startNodesExcept(List.of(coordinators.getFirst()));
 
@@ -104,16 +106,57 @@ class QuorumReadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "K15: queries wait for a leader if the power fails before any node has recorded a committed version")
     void versionThatOnlyTheLogsHaveDoesNotBlockQueries() {
         scripted.runUnchecked(() -> {
             buildFirstVersion();
-            cutPowerAtCommit(BuildCommands.PublishVersion.class);
+            cutPowerAt(BuildCommands.PublishVersion.class, /* isCommitted= */ true);
 
             startNodesExcept(List.of(coordinators.getFirst()));
 
             assertThat(queryVersion(workers.getFirst())).isBetween(1L, 2L);
+        });
+    }
+
+    /** The nodes' records are lost, so only the logs show that version 2 has answered. */
+    @Test
+    void versionThatHasAnsweredIsServedWithoutAnyRecordOfIt() {
+        scripted.runUnchecked(() -> {
+            buildFirstVersion();
+            Runnable restoreMarkers = backUpMarkers(cluster.getNodes());
+            buildVersion();
+            assertThat(queryVersion(workers.getFirst())).isEqualTo(2);
+            cutPower();
+            restoreMarkers.run();
+
+            startNodesExcept(List.of(coordinators.getFirst()));
+
+            assertThat(queryVersion(workers.getFirst())).isEqualTo(2);
+        });
+    }
+
+    /** Only the leader's log proves version 2. It serves the first read, and misses the second. */
+    @Test
+    void versionOfOneReadIsServedByTheNextOneOnOtherCoordinators() {
+        scripted.runUnchecked(() -> {
+            buildFirstVersion();
+            SimulatedNode leader = cutPowerAt(RecordCommit.class, /* isCommitted= */ false);
+            List<SimulatedNode> followers = coordinators.stream().filter(node -> !node.equals(leader)).toList();
+            Runnable restoreMarkers = backUpMarkers(workers);
+            cluster.listNodes(node -> !node.equals(followers.getFirst())).forEach(cluster::startNode);
+            client.sleep(Duration.ofSeconds(5));
+            // A record that the follower writes in the background is then lost.
+            followers.getLast().getMachine().setDiskSlowdown(1000);
+            while (!client.callNode(workers.getFirst(), api -> api.getNodeStatus()).ready()) {
+                client.sleep(Duration.ofMillis(10));
+            }
+            assertThat(queryVersion(workers.getFirst())).isEqualTo(2);
+            cutPower();
+            followers.getLast().getMachine().setDiskSlowdown(1);
+            restoreMarkers.run();
+
+            startNodesExcept(List.of(leader));
+
+            assertThat(queryVersion(workers.getFirst())).isEqualTo(2);
         });
     }
 
@@ -138,8 +181,10 @@ class QuorumReadTest {
             startNodesExcept(Stream.concat(Stream.of(coordinators.getFirst()), holders.stream())
                     .toList());
 
-            assertNoCatalog(coordinators.get(1));
-            assertNoCatalog(laggards.getLast());
+            // Only the stopped workers have the files of version 2.
+            for (SimulatedNode node : List.of(coordinators.get(1), laggards.getLast())) {
+                assertThatThrownBy(() -> queryVersion(node)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            }
             holders.forEach(cluster::startNode);
             client.sleep(CATCH_UP_DURATION);
             assertThat(queryVersion(laggards.getLast())).isEqualTo(2);
@@ -187,20 +232,34 @@ class QuorumReadTest {
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     }
 
-    /** Submits a build, and cuts the power at the first commit of a command of {@code type}. */
-    private void cutPowerAtCommit(Class<? extends Command> type) {
-        CompletableFuture<Boolean> outage = new CompletableFuture<>();
+    /** Returns an action that resets the applied revisions of the stopped {@code nodes} to the present ones. */
+    private Runnable backUpMarkers(List<SimulatedNode> nodes) {
+        List<SortedMap<String, SimulatedFile>> oldFiles =
+                nodes.stream().map(node -> node.getMachine().getDisk().copyFiles()).toList();
+        return () -> nodes.forEach(node -> {
+            SortedMap<String, SimulatedFile> markers = oldFiles.get(nodes.indexOf(node));
+            markers.keySet().removeIf(name -> !HistoryMarker.isMarkerName(name));
+            SortedMap<String, SimulatedFile> files = node.getMachine().getDisk().copyFiles();
+            files.keySet().removeIf(HistoryMarker::isMarkerName);
+            files.putAll(markers);
+            node.getMachine().getDisk().replaceFiles(files);
+        });
+    }
+
+    /** Submits a build, cuts the power at the first commit or proposal of a command of {@code type}, and returns the leader. */
+    private SimulatedNode cutPowerAt(Class<? extends Command> type, boolean isCommitted) {
+        CompletableFuture<SimulatedNode> outage = new CompletableFuture<>();
         cluster.addListener(new ClusterListener() {
             @Override
             public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
-                if (committed && type.isInstance(command) && !outage.isDone()) {
+                if (committed == isCommitted && type.isInstance(command) && !outage.isDone()) {
                     cutPower();
-                    outage.complete(true);
+                    outage.complete(leader);
                 }
             }
         });
         client.startTask(() -> Tasks.tryAction("Submitting a build", () -> submitBuild(workers.getLast())));
-        outage.join();
+        return outage.join();
     }
 
     private void startNodesExcept(List<SimulatedNode> deadNodes) {

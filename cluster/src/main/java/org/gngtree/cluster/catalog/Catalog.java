@@ -31,6 +31,7 @@ import org.pcollections.TreePMap;
  *     highest with which a file was added since. Null until {@link MemberCommands.InitializeReplicaCount}
  * @param requiredRecovery the record of a loss of committed commands, or null if none was ever detected
  * @param epochStart the record of the latest forced recovery, or null if there was none since format 5
+ * @param unrecordedChange the revision of the last change of the versions, until a {@link RecordCommit} covers it
  */
 public record Catalog(
         long revision,
@@ -46,7 +47,8 @@ public record Catalog(
         SortedMap<String, Dataset.Tombstone> tombstones,
         @Nullable Integer minReplicaCount,
         @Nullable RequireRecovery requiredRecovery,
-        @Nullable BeginEpoch epochStart) {
+        @Nullable BeginEpoch epochStart,
+        @Nullable Long unrecordedChange) {
 
     public static final int MAX_REPLICA_COUNT = 3;
 
@@ -64,6 +66,7 @@ public record Catalog(
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
+            null,
             null,
             null,
             null);

@@ -25,6 +25,7 @@ public final class CatalogEditor {
     private @Nullable Integer minReplicaCount;
     private @Nullable RequireRecovery requiredRecovery;
     private @Nullable BeginEpoch epochStart;
+    private @Nullable Long unrecordedChange;
     private RequestCommands.@Nullable ApplyRequest request;
 
     CatalogEditor(Catalog base, long term) {
@@ -41,6 +42,7 @@ public final class CatalogEditor {
         minReplicaCount = base.minReplicaCount();
         requiredRecovery = base.requiredRecovery();
         epochStart = base.epochStart();
+        unrecordedChange = base.unrecordedChange();
     }
 
     /** Returns the catalog as it was before the command. */
@@ -63,7 +65,21 @@ public final class CatalogEditor {
                 tombstones,
                 minReplicaCount,
                 requiredRecovery,
-                epochStart);
+                epochStart,
+                unrecordedChange);
+    }
+
+    /** Makes the command need a {@link RecordCommit} if it has added or retired a version, or deleted a dataset. */
+    void trackVersionChange() {
+        if (VersionChanges.differsFrom(base, datasets, tombstones)) {
+            unrecordedChange = base.revision() + 1;
+        }
+    }
+
+    void recordCommit(long revision) {
+        if (unrecordedChange != null && unrecordedChange <= revision) {
+            unrecordedChange = null;
+        }
     }
 
     void setMinReplicaCount(int count) {

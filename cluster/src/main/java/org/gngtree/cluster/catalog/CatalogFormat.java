@@ -61,6 +61,11 @@ final class CatalogFormat {
         return bytes.toByteArray();
     }
 
+    /** Returns whether the leader that wrote {@code entry} follows each change of the versions with a {@link RecordCommit}. */
+    static boolean hasCommitRecords(byte[] entry) {
+        return entry[0] >= VERSION_REFUSED_REQUESTS;
+    }
+
     static <T> T decodeValue(byte[] bytes, Class<T> type) {
         if (!READABLE_VERSIONS.contains((int) bytes[0])) {
             throw new IllegalStateException("the catalog has format version " + bytes[0]

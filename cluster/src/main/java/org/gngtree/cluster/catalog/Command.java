@@ -42,6 +42,7 @@ import org.gngtree.api.ApiException;
     @JsonSubTypes.Type(PartialChunks.SetPartialChunk.class),
     @JsonSubTypes.Type(AgeHistory.class),
     @JsonSubTypes.Type(BeginEpoch.class),
+    @JsonSubTypes.Type(RecordCommit.class),
     @JsonSubTypes.Type(RequireRecovery.class)
 })
 public interface Command {

@@ -28,6 +28,9 @@ public record LogEntry(long fencingTerm, @Nullable Long leaderId, Command comman
         try {
             CatalogEditor editor = new CatalogEditor(catalog, fencingTerm);
             long value = command.applyTo(editor);
+            if (CatalogFormat.hasCommitRecords(bytes)) {
+                editor.trackVersionChange();
+            }
             return new Transition(
                     editor.toCatalog(historyHash, appenderId), new CommandResult(position, value, null, ""));
         } catch (ApiException error) {

@@ -2,9 +2,7 @@ package org.gngtree.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.pcollections.TreePMap;
 
@@ -52,16 +50,21 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
     /** Applies all entries, and keeps only what is small. */
     public Outcome computeOutcome() {
         Catalog end = base;
-        HistoryPosition lastVersionChange = base.findPosition();
+        long committedRevision = base.revision();
+        HistoryPosition lastServable = base.findPosition();
         for (byte[] bytes : entries) {
             Catalog previous = end;
-            end = LogEntry.fromBytes(bytes).applyTo(previous, bytes).catalog();
-            if (!end.tombstones().equals(previous.tombstones())
-                    || !listVersions(end).equals(listVersions(previous))) {
-                lastVersionChange = end.findPosition();
+            LogEntry entry = LogEntry.fromBytes(bytes);
+            end = entry.applyTo(previous, bytes).catalog();
+            if (entry.command() instanceof RecordCommit(HistoryPosition position) && position.revision() > committedRevision) {
+                committedRevision = position.revision();
+                lastServable = position;
+            } else if (!CatalogFormat.hasCommitRecords(bytes)
+                    && VersionChanges.differsFrom(previous, end.datasets(), end.tombstones())) {
+                lastServable = end.findPosition();
             }
         }
-        return new Outcome(createOutline(end), base.revision(), lastVersionChange);
+        return new Outcome(createOutline(end), committedRevision, lastServable);
     }
 
     /** Returns the catalog of this log that is nearest to {@code revision}. */
@@ -75,12 +78,6 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 .filter(command -> LogEntry.fromBytes(command.bytes()).fencingTerm() == command.term())
                 .map(ReplicatedLog.StoredCommand::bytes)
                 .toList();
-    }
-
-    private static Map<String, List<Version>> listVersions(Catalog catalog) {
-        return catalog.datasets().values().stream()
-                .filter(dataset -> !dataset.versions().isEmpty())
-                .collect(Collectors.toMap(Dataset::name, Dataset::versions));
     }
 
     private static Catalog createOutline(Catalog catalog) {
@@ -98,7 +95,8 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 TreePMap.empty(),
                 catalog.minReplicaCount(),
                 catalog.requiredRecovery(),
-                catalog.epochStart());
+                catalog.epochStart(),
+ catalog.unrecordedChange());
     }
 
     /**
@@ -106,9 +104,10 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
      *
      * @param outline the history and the members at the end of the log, without any data
      * @param committedRevision the highest revision that is known to be committed
-     * @param lastVersionChange the last entry that adds or retires a version or deletes a dataset, or else the position of the base
+     * @param lastServable includes every version of this log that a leader may have sent to a node. Only in the log of an earlier
+     *     release can it follow {@code committedRevision}
      */
-    public record Outcome(Catalog outline, long committedRevision, HistoryPosition lastVersionChange) {}
+    public record Outcome(Catalog outline, long committedRevision, HistoryPosition lastServable) {}
 
     /** Without the annotation, Jackson would buffer the other fields of the snapshot. */
     @JsonIgnoreProperties(ignoreUnknown = true)

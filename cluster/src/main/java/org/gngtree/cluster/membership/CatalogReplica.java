@@ -1,5 +1,6 @@
 package org.gngtree.cluster.membership;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ import org.gngtree.cluster.runtime.Tasks;
 final class CatalogReplica {
     /** Holds the publication of about 90,000 shards. */
     private static final int MAX_RECENT_BYTES = 2 << 20;
+
+    private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(8);
 
     private final CatalogLog log = new CatalogLog(MAX_RECENT_BYTES);
     private final HistoryMarker historyMarker;
@@ -93,6 +96,25 @@ final class CatalogReplica {
     /** Moves to {@code committed}, a catalog of {@code epoch}, unless the replica has reached it. */
     void adoptCatalog(long epoch, Catalog committed) {
         installUpdate(epoch, committed, new CatalogUpdate(null, committed.revision(), List.of()), false);
+    }
+
+    /**
+     * Counts {@code committed} as applied, so that this node reports it and adopts no catalog without it. Returns whether it is on
+     * the disk.
+     */
+    boolean saveCommittedRevision(AppliedRevision committed) {
+        var _ = getAppliedRevision();
+        synchronized (this) {
+            AppliedRevision applied = getAppliedRevision();
+            if (applied.epoch() != committed.epoch() && (applied.epoch() > committed.epoch() || getCatalog().revision() > 0)) {
+                return false;
+            }
+            if (applied.epoch() < committed.epoch() || applied.position().revision() < committed.position().revision()) {
+                historyMarker.setHistory(applied.advanceTo(committed.epoch(), committed.position(), false));
+            }
+        }
+        historyMarker.flushHistory(SAVE_TIMEOUT);
+        return historyMarker.hasSaved(committed);
     }
 
     private synchronized boolean includesUpdate(long epoch, CatalogUpdate update) {

@@ -34,6 +34,7 @@ public final class HistoryMarker {
     private final Scheduler scheduler;
     private final SharedAction loading = new SharedAction(this::loadFile);
     private volatile @Nullable AppliedRevision current;
+    private volatile AppliedRevision saved = AppliedRevision.NONE;
 
     /** Whether a thread is saving. Guarded by this marker. */
     private boolean isSaving;
@@ -72,8 +73,18 @@ public final class HistoryMarker {
         }
     }
 
-    /** Waits until the applied history is saved, for at most {@link #FLUSH_TIMEOUT}. */
+    /** Returns whether the disk names {@code history} or a later revision of its epoch. */
+    boolean hasSaved(AppliedRevision history) {
+        AppliedRevision stored = saved;
+        return stored.epoch() == history.epoch() && stored.position().revision() >= history.position().revision();
+    }
+
     void flushHistory() {
+        flushHistory(FLUSH_TIMEOUT);
+    }
+
+    /** Waits until the applied history is saved, for at most {@code timeout}. */
+    void flushHistory(Duration timeout) {
         CompletableFuture<Void> save;
         synchronized (this) {
             if (!isSaving) {
@@ -82,7 +93,7 @@ public final class HistoryMarker {
             save = nextSave;
             flushRequest.complete(null);
         }
-        new Tasks(scheduler).awaitDone(save, FLUSH_TIMEOUT);
+        new Tasks(scheduler).awaitDone(save, timeout);
     }
 
     private void loadFile() {
@@ -90,7 +101,7 @@ public final class HistoryMarker {
             return;
         }
         try {
-            current = scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles).stream()
+            saved = scheduler.runWork(Scheduler.WorkClass.DISK, disk::listFiles).stream()
                     .map(FILE_NAME::matcher)
                     .filter(Matcher::matches)
                     .map(match -> new AppliedRevision(
@@ -101,6 +112,7 @@ public final class HistoryMarker {
                     .max(Comparator.comparingLong(AppliedRevision::epoch)
                             .thenComparingLong(history -> history.position().revision()))
                     .orElse(AppliedRevision.NONE);
+            current = saved;
         } catch (UncheckedIOException error) {
             throw Tasks.toApiException(error);
         }
@@ -152,6 +164,7 @@ public final class HistoryMarker {
         }
         disk.syncDirectory();
         savedName = name;
+        saved = history;
         return true;
     }
 }

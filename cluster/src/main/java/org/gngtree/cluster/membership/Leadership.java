@@ -1,5 +1,6 @@
 package org.gngtree.cluster.membership;
 
+import org.gngtree.cluster.catalog.RecordCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class Leadership {
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
+    private final SharedAction commitRecord = new SharedAction(() -> appendEntry(new RecordCommit(getCatalog().findPosition())));
 
     /** Keeps one attempt of a removal from being refused while another changes the consensus group. */
     private final Semaphore removalPermit = new Semaphore(1, true);
@@ -114,7 +116,14 @@ public final class Leadership {
     /** Appends {@code command} within this term and returns its result, which may be a rejection. */
     public CommandResult appendCommand(Command command) {
         historyGuard.admitCommand();
-        return appendEntry(command);
+        CommandResult result = appendEntry(command);
+        recordVersionChanges();
+        return result;
+    }
+
+    /** Returns once a majority of the logs proves the committed versions, so that a {@link QuorumRead} cannot miss them. */
+    private void recordVersionChanges() {
+        commitRecord.runUntil(() -> getCatalog().unrecordedChange() == null);
     }
 
     /** Like {@link #appendCommand}, but also while the history is unconfirmed. */
@@ -140,6 +149,7 @@ public final class Leadership {
         SnapshotTransfer transfer = node.catalogClient().getSnapshotTransfer();
         CatalogUpdate update = transfer.offerUpdate(
                 stateMachine.createUpdate(request.revision(), request.historyHash(), transfer::runCodec));
+        recordVersionChanges();
         Long transferId = updateThrottle.beginTransfer(update.countBytes());
         Set<String> timedOutNodes = failureDetector.getTimedOutNodes();
         return new LeaderMethods.SyncReply(

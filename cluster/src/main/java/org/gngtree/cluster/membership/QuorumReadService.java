@@ -28,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A revision that some node has applied is committed, so the log is replayed up to the highest one that a majority of the
  *       nodes report. If the log lacks any of them, it is outdated.
- *   <li>Every committed command is in the logs of a majority of the voters. If none of such a majority changes the versions
- *       after that revision, no node can have answered from a later version.
+ *   <li>A leader sends a change of the versions to the nodes only once the logs of a majority of the voters state that it is
+ *       committed. The replay includes what the logs of such a majority state, so no node can have answered from a later version.
+ *   <li>A majority of the voters stores the position of the result before it is served, so every later read includes it.
  * </ul>
  */
 public final class QuorumReadService {
@@ -38,6 +39,8 @@ public final class QuorumReadService {
             "catalog.log-summary", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(2), Boolean.class, LogSummary.class);
     private static final RpcMethod<Boolean, String> GET_NAME = RpcMethod.define(
             "coordinator.name", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Boolean.class, String.class);
+    private static final RpcMethod<AppliedRevision, Boolean> SAVE_POSITION = RpcMethod.define(
+            "catalog.save-position", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), AppliedRevision.class, Boolean.class);
     private static final Duration MAX_LEADER_DELAY = Duration.ofSeconds(1);
     private static final int POLL_CONCURRENCY = 256;
 
@@ -58,6 +61,10 @@ public final class QuorumReadService {
     void start() {
         node.rpc().registerHandler(GET_NAME, _ -> node.getName());
         node.rpc().registerHandler(SUMMARIZE_LOG, _ -> LogSummary.fromReplay(replayer.summarizeLog()));
+        node.rpc().registerHandler(SAVE_POSITION, committed -> {
+            require(replica.saveCommittedRevision(committed), "the disk of " + node.getName() + " is slow or has failed");
+            return true;
+        });
         node.rpc().registerHandler(QuorumRead.READ, this::handleRead);
     }
 
@@ -132,7 +139,22 @@ public final class QuorumReadService {
         evidence.checkCatalog(replica.findCatalog(epoch)
                 .filter(current -> current.revision() >= evidence.committedRevision())
                 .orElse(end));
-        replayer.advanceReplica(epoch, committedRevision, evidence::checkCatalog);
+        replayer.advanceReplica(epoch, committedRevision, committed -> {
+            evidence.checkCatalog(committed);
+            savePosition(new AppliedRevision(epoch, committed.findPosition()), end, summaries);
+        });
+    }
+
+    private void savePosition(AppliedRevision committed, Catalog end, SortedMap<String, LogSummary> summaries) {
+        Set<String> savers = callEach(
+                        summaries.keySet(),
+                        name -> node.rpc().callNode(end.requireMember(name).descriptor(), SAVE_POSITION, committed))
+                .keySet();
+        require(
+                summaries.values().stream()
+                        .flatMap(summary -> summary.voterSets().stream())
+                        .allMatch(voters -> isMajority(savers, voters)),
+                "no majority of the coordinators could store the revision");
     }
 
     /** Returns the replies of the {@code targets} for which {@code call} succeeds. */
@@ -165,14 +187,14 @@ public final class QuorumReadService {
 
     /** See {@link ReplicatedLog.StoredLog} and {@link LogReplay.Outcome}. */
     private record LogSummary(
-            long epoch, List<List<String>> voterSets, long committedRevision, HistoryPosition lastVersionChange) {
+            long epoch, List<List<String>> voterSets, long committedRevision, HistoryPosition lastServable) {
         static LogSummary fromReplay(LogReplayer.Summary summary) {
             LogReplay.Outcome outcome = summary.outcome();
             return new LogSummary(
                     summary.computeEpoch(),
                     summary.voterSets(),
                     outcome.committedRevision(),
-                    outcome.lastVersionChange());
+                    outcome.lastServable());
         }
     }
 
@@ -187,8 +209,8 @@ public final class QuorumReadService {
             appliedByNode.forEach((name, applied) -> require(
                     applied.permitsCatalog(epoch, catalog), "its log lacks a revision that " + name + " has applied"));
             summaries.forEach((name, summary) -> require(
-                    summary.lastVersionChange().revision() <= committedRevision
-                            && catalog.includesPosition(summary.lastVersionChange()),
+                    summary.lastServable().revision() <= committedRevision
+                            && catalog.includesPosition(summary.lastServable()),
                     "the log of " + name
                             + " may hold a later version, of which only a leader can tell whether it is committed"));
         }
