@@ -17,19 +17,24 @@
 its files without starting Ratis, and changes nothing in them. It serves the result only if all of this holds:
 
 - A majority of the nodes has reported its applied revision, and the result includes every one. This exposes old copies of the log.
-- A majority of the voters has an intact log of the same epoch, and none of these logs changes a version or deletes a dataset after the result.
-  Every committed command is in one of them, so no node has answered from a later version. Other commands, such as those of a running import, block nothing.
+- A majority of the voters has an intact log of the same epoch, and the result includes every position that these logs state to be committed (`RecordCommit`).
+  A leader sends a change of the versions to no node before such an entry is committed, so no node has answered from a later version.
+- A majority of the voters has stored the result's position in its record, so the next quorum read includes it, whichever coordinator is dead then.
 
 The node also checks the result against its own record. The rejoin rule is unchanged, so writes wait for a third coordinator, and the log advises an empty one.
 
-**Failed attempt.** The first version refused when the power was cut right after a build was acknowledged: every node's record lagged by up to 500 ms, so
-nothing proved the publication. A node now saves its record before it confirms an activation, and waits at most 1 s for that.
+**Failed attempts.** The first version refused if any log changed a version after the last recorded revision, which a power cut right after a build caused: every
+node's record lagged by up to 500 ms. Nodes then saved their record before they confirmed an activation, which only narrowed that window to the commit itself.
 
-**What remains.** A cut between the commit of a version and the first node's record of it leaves that version undecided, and queries wait for a leader. So they
-do while a majority of the coordinators, or of the nodes, is down. With one coordinator dead *and* another on an old disk, a commit that no
-reporting node has applied cannot be seen.
+The logs alone cannot decide that case. If one of two survivors has the version's entry, the dead coordinator may have committed and served it, or the entry may never
+commit. With `RecordCommit`, a version is either proven by a surviving log, or no node has seen it. That entry can itself be in one log only, hence the third condition: without it, a second
+outage with another dead coordinator would return to the earlier version.
 
-**Cost.** One directory fsync per node in each activation. Queries resume some seconds later than with a leader. No format changes.
+**Limits.** Queries wait for a leader while a majority of the coordinators, or of the nodes, is down. So they do for an unrecorded version at the end of a log that an earlier
+release wrote, since its leader sent versions at once. With one coordinator dead *and* another on an old disk, a commit that no reporting node has applied cannot be seen.
+
+**Cost.** One more log entry before the nodes learn of a publication, retirement or deletion, and one directory fsync per node in each activation. A leader that loses its majority between
+the two entries keeps the change from the nodes until the next election. Queries resume some seconds later than with a leader. Catalog format 5 has the new command and an optional field.
 
 **Tests.** `QuorumReadTest` and `RatisLogTest.storedLogHasAllCommandsWhileTheMemberWaitsForTheOthers`. The simulation's log model now tracks which entries each member has stored.
-The undecided version has a test that is expected to fail. A quorum read was not shown to succeed with a large catalog.
+[K123](K123-replay-memory.md) has a quorum read with a large catalog.

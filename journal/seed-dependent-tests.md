@@ -1,6 +1,6 @@
-# Two simulation tests depended on the random sequence
+# Three simulation tests depended on the random sequence
 
-Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. Neither case was a fault of the product.
+Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. No case was a fault of the product.
 
 **`WorkerLossTest`** allows 6 row calls per query after the loss of two workers. Every answer was exact on all seeds, but the count depends on the drawn rows and on the shards of that pair.
 
@@ -14,3 +14,5 @@ The limit is unchanged. It now applies to the mean over all workers, so one pair
 
 **`HungDiskTest`** slowed a disk a million times, and waited an hour after restoring it. An operation keeps the delay that it has drawn, which in 1 of 100 draws can reach 6 hours. That
 fits the one failure that was seen; 60 other seeds did not repeat it. The disk now blocks until the test resumes it, and the hour's wait is gone. 100 seeds pass for each of its two tests.
+
+**`ScheduleTest`** read the status from a random node. If that was the paused leader, the call timed out after the next due time, whose run then counted as unexpected. It now asks the current leader, once.

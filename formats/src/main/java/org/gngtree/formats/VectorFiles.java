@@ -1,6 +1,5 @@
 package org.gngtree.formats;
 
-import org.apache.commons.io.function.IOSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
+import org.apache.commons.io.function.IOSupplier;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
 import org.gngtree.formats.storage.InputFile;

@@ -3,9 +3,6 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.gngtree.api.ErrorCode;
-import org.gngtree.cluster.membership.HistoryMarker;
-import org.gngtree.cluster.catalog.RecordCommit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -14,10 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Command;
+import org.gngtree.cluster.catalog.RecordCommit;
 import org.gngtree.cluster.config.ClusterSettings;
+import org.gngtree.cluster.membership.HistoryMarker;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.ClusterListener;
@@ -140,13 +140,15 @@ class QuorumReadTest {
         scripted.runUnchecked(() -> {
             buildFirstVersion();
             SimulatedNode leader = cutPowerAt(RecordCommit.class, /* isCommitted= */ false);
-            List<SimulatedNode> followers = coordinators.stream().filter(node -> !node.equals(leader)).toList();
+            List<SimulatedNode> followers =
+                    coordinators.stream().filter(node -> !node.equals(leader)).toList();
             Runnable restoreMarkers = backUpMarkers(workers);
             cluster.listNodes(node -> !node.equals(followers.getFirst())).forEach(cluster::startNode);
             client.sleep(Duration.ofSeconds(5));
             // A record that the follower writes in the background is then lost.
             followers.getLast().getMachine().setDiskSlowdown(1000);
-            while (!client.callNode(workers.getFirst(), api -> api.getNodeStatus()).ready()) {
+            while (!client.callNode(workers.getFirst(), api -> api.getNodeStatus())
+                    .ready()) {
                 client.sleep(Duration.ofMillis(10));
             }
             assertThat(queryVersion(workers.getFirst())).isEqualTo(2);
@@ -234,8 +236,9 @@ class QuorumReadTest {
 
     /** Returns an action that resets the applied revisions of the stopped {@code nodes} to the present ones. */
     private Runnable backUpMarkers(List<SimulatedNode> nodes) {
-        List<SortedMap<String, SimulatedFile>> oldFiles =
-                nodes.stream().map(node -> node.getMachine().getDisk().copyFiles()).toList();
+        List<SortedMap<String, SimulatedFile>> oldFiles = nodes.stream()
+                .map(node -> node.getMachine().getDisk().copyFiles())
+                .toList();
         return () -> nodes.forEach(node -> {
             SortedMap<String, SimulatedFile> markers = oldFiles.get(nodes.indexOf(node));
             markers.keySet().removeIf(name -> !HistoryMarker.isMarkerName(name));

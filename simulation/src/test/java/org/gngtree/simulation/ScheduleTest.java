@@ -197,7 +197,11 @@ class ScheduleTest {
         assertThat(cluster.getCommittedCatalog().builds().values())
                 .hasSameSizeAs(expectedDueTimes)
                 .allMatch(build -> build.state() == BuildState.COMMITTED);
-        assertThat(schedule.getStatus().overdue()).isFalse();
+        // A call to a paused node would last beyond the next due time.
+        assertThat(scripted.client
+                        .callNode(getLeader(), api -> api.getSchedule(scripted.dataset.getName()))
+                        .overdue())
+                .isFalse();
     }
 
     /** Moves all wall clocks by {@code offset} for 20 s, and then waits 20 s on the true clock. */

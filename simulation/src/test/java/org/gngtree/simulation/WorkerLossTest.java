@@ -2,8 +2,6 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gngtree.simulation.runtime.SimulationRandom;
-import org.gngtree.simulation.workload.Importer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +15,8 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
+import org.gngtree.simulation.runtime.SimulationRandom;
+import org.gngtree.simulation.workload.Importer;
 import org.junit.jupiter.api.Test;
 
 /** Counts the work that the loss of 2 of 40 workers adds to the survivors. The scenario checks every answer and digest. */

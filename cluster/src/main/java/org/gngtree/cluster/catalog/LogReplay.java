@@ -56,7 +56,8 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
             Catalog previous = end;
             LogEntry entry = LogEntry.fromBytes(bytes);
             end = entry.applyTo(previous, bytes).catalog();
-            if (entry.command() instanceof RecordCommit(HistoryPosition position) && position.revision() > committedRevision) {
+            if (entry.command() instanceof RecordCommit(HistoryPosition position)
+                    && position.revision() > committedRevision) {
                 committedRevision = position.revision();
                 lastServable = position;
             } else if (!CatalogFormat.hasCommitRecords(bytes)
@@ -96,7 +97,7 @@ public record LogReplay(Catalog base, List<byte[]> entries) {
                 catalog.minReplicaCount(),
                 catalog.requiredRecovery(),
                 catalog.epochStart(),
- catalog.unrecordedChange());
+                catalog.unrecordedChange());
     }
 
     /**

@@ -8,7 +8,8 @@ final class VersionChanges {
     private VersionChanges() {}
 
     /** Returns whether a version was added or retired, or a dataset deleted, since {@code base}. */
-    @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity, which spares most commands the comparison.
+    @SuppressWarnings(
+            "ReferenceEquality") // An unchanged map keeps its identity, which spares most commands the comparison.
     static boolean differsFrom(Catalog base, Map<String, Dataset> datasets, Map<String, Dataset.Tombstone> tombstones) {
         return (tombstones != base.tombstones() && !tombstones.equals(base.tombstones()))
                 || (datasets != base.datasets()

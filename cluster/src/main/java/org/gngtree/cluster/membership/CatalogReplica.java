@@ -106,10 +106,12 @@ final class CatalogReplica {
         var _ = getAppliedRevision();
         synchronized (this) {
             AppliedRevision applied = getAppliedRevision();
-            if (applied.epoch() != committed.epoch() && (applied.epoch() > committed.epoch() || getCatalog().revision() > 0)) {
+            if (applied.epoch() != committed.epoch()
+                    && (applied.epoch() > committed.epoch() || getCatalog().revision() > 0)) {
                 return false;
             }
-            if (applied.epoch() < committed.epoch() || applied.position().revision() < committed.position().revision()) {
+            if (applied.epoch() < committed.epoch()
+                    || applied.position().revision() < committed.position().revision()) {
                 historyMarker.setHistory(applied.advanceTo(committed.epoch(), committed.position(), false));
             }
         }

@@ -76,7 +76,8 @@ public final class HistoryMarker {
     /** Returns whether the disk names {@code history} or a later revision of its epoch. */
     boolean hasSaved(AppliedRevision history) {
         AppliedRevision stored = saved;
-        return stored.epoch() == history.epoch() && stored.position().revision() >= history.position().revision();
+        return stored.epoch() == history.epoch()
+                && stored.position().revision() >= history.position().revision();
     }
 
     void flushHistory() {

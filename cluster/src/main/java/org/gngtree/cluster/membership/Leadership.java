@@ -1,6 +1,5 @@
 package org.gngtree.cluster.membership;
 
-import org.gngtree.cluster.catalog.RecordCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import org.gngtree.cluster.catalog.HistoryPosition;
 import org.gngtree.cluster.catalog.LogEntry;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.MemberCommands;
+import org.gngtree.cluster.catalog.RecordCommit;
 import org.gngtree.cluster.catalog.Refusal;
 import org.gngtree.cluster.catalog.Registration;
 import org.gngtree.cluster.config.NodeDescriptor;
@@ -47,7 +47,8 @@ public final class Leadership {
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
-    private final SharedAction commitRecord = new SharedAction(() -> appendEntry(new RecordCommit(getCatalog().findPosition())));
+    private final SharedAction commitRecord =
+            new SharedAction(() -> appendEntry(new RecordCommit(getCatalog().findPosition())));
 
     /** Keeps one attempt of a removal from being refused while another changes the consensus group. */
     private final Semaphore removalPermit = new Semaphore(1, true);

@@ -40,7 +40,11 @@ public final class QuorumReadService {
     private static final RpcMethod<Boolean, String> GET_NAME = RpcMethod.define(
             "coordinator.name", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Boolean.class, String.class);
     private static final RpcMethod<AppliedRevision, Boolean> SAVE_POSITION = RpcMethod.define(
-            "catalog.save-position", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), AppliedRevision.class, Boolean.class);
+            "catalog.save-position",
+            RpcMethod.Purpose.CONTROL,
+            Duration.ofSeconds(10),
+            AppliedRevision.class,
+            Boolean.class);
     private static final Duration MAX_LEADER_DELAY = Duration.ofSeconds(1);
     private static final int POLL_CONCURRENCY = 256;
 
@@ -62,7 +66,9 @@ public final class QuorumReadService {
         node.rpc().registerHandler(GET_NAME, _ -> node.getName());
         node.rpc().registerHandler(SUMMARIZE_LOG, _ -> LogSummary.fromReplay(replayer.summarizeLog()));
         node.rpc().registerHandler(SAVE_POSITION, committed -> {
-            require(replica.saveCommittedRevision(committed), "the disk of " + node.getName() + " is slow or has failed");
+            require(
+                    replica.saveCommittedRevision(committed),
+                    "the disk of " + node.getName() + " is slow or has failed");
             return true;
         });
         node.rpc().registerHandler(QuorumRead.READ, this::handleRead);
@@ -191,10 +197,7 @@ public final class QuorumReadService {
         static LogSummary fromReplay(LogReplayer.Summary summary) {
             LogReplay.Outcome outcome = summary.outcome();
             return new LogSummary(
-                    summary.computeEpoch(),
-                    summary.voterSets(),
-                    outcome.committedRevision(),
-                    outcome.lastServable());
+                    summary.computeEpoch(), summary.voterSets(), outcome.committedRevision(), outcome.lastServable());
         }
     }
 
