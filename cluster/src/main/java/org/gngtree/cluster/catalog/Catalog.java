@@ -121,18 +121,15 @@ public record Catalog(
     }
 
     /**
-     * Returns {@link #minReplicaCount}, or the value that the leader is about to give it. {@code configuredWorkerCount} includes removed
-     * workers, so a catalog of an earlier release that has files takes the value from its members.
+     * Returns {@link #minReplicaCount}, or the value that the leader is about to give it. A catalog of an earlier release that has files
+     * keeps the count of that release, also while a removed worker awaits its replacement: {@code configuredWorkerCount} includes it.
      */
     public int findMinReplicaCount(int configuredWorkerCount) {
-        return minReplicaCount != null
-                ? minReplicaCount
-                : Math.clamp(
-                        blobs.isEmpty()
-                                ? configuredWorkerCount
-                                : listAcceptingWorkers().size(),
-                        1,
-                        MAX_REPLICA_COUNT);
+        if (minReplicaCount != null) {
+            return minReplicaCount;
+        }
+        int acceptingCount = blobs.isEmpty() ? 0 : listAcceptingWorkers().size();
+        return Math.clamp(Math.max(configuredWorkerCount, acceptingCount), 1, MAX_REPLICA_COUNT);
     }
 
     /** Returns the workers that are not draining, in name order. */

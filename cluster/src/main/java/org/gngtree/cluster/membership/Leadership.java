@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.NodeRole;
@@ -209,6 +210,8 @@ public final class Leadership {
                     }
                     return appendEntry(removal.request().refuseCommand(command, Refusal.fromError(error)));
                 }
+                preserveReplicaCount(
+                        initialization -> appendEntry(initialization).requireValue());
             }
             return appendEntry(removal.request().wrapCommand(command));
         });
@@ -262,9 +265,20 @@ public final class Leadership {
 
     /** Sets {@link Catalog#minReplicaCount} unless it has a value. */
     public void initializeReplicaCount() {
+        initializeReplicaCount(this::commitCommand);
+    }
+
+    /** Must precede a change of the members, on which the initial replica count depends once there are files. */
+    private void preserveReplicaCount(Consumer<Command> committer) {
+        if (!getCatalog().blobs().isEmpty()) {
+            initializeReplicaCount(committer);
+        }
+    }
+
+    private void initializeReplicaCount(Consumer<Command> committer) {
         Catalog catalog = getCatalog();
         if (catalog.minReplicaCount() == null) {
-            commitCommand(new MemberCommands.InitializeReplicaCount(
+            committer.accept(new MemberCommands.InitializeReplicaCount(
                     catalog.findMinReplicaCount(node.settings().initialWorkerCount())));
         }
     }
@@ -274,10 +288,7 @@ public final class Leadership {
         batch.forEach(registration ->
                 pendingRegistrations.remove(registration.descriptor().name(), registration));
         if (!batch.isEmpty()) {
-            if (!getCatalog().blobs().isEmpty()) {
-                // Once there are files, the initial value depends on the members.
-                initializeReplicaCount();
-            }
+            preserveReplicaCount(this::commitCommand);
             commitCommand(new MemberCommands.RegisterNodes(batch));
         }
     }
