@@ -82,11 +82,10 @@ public final class ChunkRestorer {
         }
     }
 
-    /** Returns false if {@code worker} fails to read the file, and throws if it does not reply. */
+    /** Returns false if {@code worker} fails to read the file or a part of it, and throws if it does not reply. */
     private boolean tryReadFile(String worker, String name, LostChunk lost, ChunkAssembly assembly) {
         try {
-            readFile(worker, name, lost, assembly);
-            return true;
+            return readFile(worker, name, lost, assembly);
         } catch (ApiException error) {
             if (Rpc.isUnreachable(error)) {
                 throw error;
@@ -96,15 +95,22 @@ public final class ChunkRestorer {
         }
     }
 
-    private void readFile(String worker, String name, LostChunk lost, ChunkAssembly assembly) {
+    /** Returns false if a sector was unreadable. */
+    private boolean readFile(String worker, String name, LostChunk lost, ChunkAssembly assembly) {
+        boolean hasReadError = false;
         for (int row = 0; row != SurvivingRows.END_OF_FILE && assembly.countMissingRows() > 0; ) {
             ByteBuffer page =
                     node.peers().callNode(worker, SurvivingRows.READ, new SurvivingRows.PageRequest(lost, name, row));
             row = page.getInt();
+            hasReadError |= page.get() != 0;
             RowBlock rows = new RowBlock(lost.dimension(), 0);
             rows.addRowsFrom(page);
             assembly.addRows(rows);
         }
+        if (hasReadError) {
+            LOG.warn("File {} on {} has unreadable sectors", name, worker);
+        }
+        return !hasReadError;
     }
 
     private Blob storeRows(LostChunk lost, Blob original, ChunkAssembly assembly) {

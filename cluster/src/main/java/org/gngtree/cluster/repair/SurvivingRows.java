@@ -23,6 +23,7 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
+import org.gngtree.cluster.storage.ZeroFillingSource;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
@@ -36,7 +37,8 @@ import org.gngtree.core.tree.Subtree;
 /**
  * Serves the rows of a lost chunk that this worker has in other files: damaged replicas, partial chunks, row files with the
  * ids of their index files, and shard files of release 0.1.0. The catalog need not list those files. A block that fails its
- * checksum is skipped; any other error fails the call, so that the file is kept and read again.
+ * checksum is skipped. So is an unreadable one, but the reply says so and any other error fails the call, so that the file is kept and
+ * read again.
  */
 public final class SurvivingRows {
     /** Bounds the time for which a hung disk delays a repair. */
@@ -45,7 +47,7 @@ public final class SurvivingRows {
     static final RpcMethod<LostChunk, FileList> LIST =
             RpcMethod.define("repair.list", RpcMethod.Purpose.CONTROL, TIMEOUT, LostChunk.class, FileList.class);
 
-    /** The reply has the int32 start row of the next page, or {@link #END_OF_FILE}, and a {@link RowBlock}. */
+    /** The reply has the int32 start row of the next page, or {@link #END_OF_FILE}, a byte that is 1 after a read error, and a {@link RowBlock}. */
     static final RpcMethod<PageRequest, ByteBuffer> READ = new RpcMethod<>(
             "repair.read", RpcMethod.Purpose.REPLICATION, TIMEOUT, Codec.createCbor(PageRequest.class), Codec.BULK);
 
@@ -91,15 +93,21 @@ public final class SurvivingRows {
         Page page = new Page(request, node.settings().transferBytes());
         if (BlobKind.ROWS.matchesName(name)) {
             ShardSummary summary = selectIndexedRows(BlobNames.getSiblingName(name, BlobKind.INDEX), page);
-            return store.readBlob(
-                    name,
-                    Scheduler.WorkClass.BACKGROUND,
-                    source -> page.readSelectedRows(RowFile.openDamaged(source, name, summary)::visitRows));
+            return readDamagedFile(
+                    name, source -> page.readSelectedRows(RowFile.openDamaged(source, name, summary)::visitRows));
         }
-        return store.readBlob(
-                name,
-                Scheduler.WorkClass.BACKGROUND,
-                BlobKind.SHARD.matchesName(name) ? page::readShardFile : page::readChunkFile);
+        return BlobKind.SHARD.matchesName(name)
+                ? store.readBlob(name, Scheduler.WorkClass.BACKGROUND, page::readShardFile)
+                : readDamagedFile(name, page::readChunkFile);
+    }
+
+    private Page readDamagedFile(String name, BlobStore.FileReader<Page> reader) {
+        return store.readBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+            ZeroFillingSource damaged = new ZeroFillingSource(source);
+            Page page = reader.readFile(damaged);
+            page.hasReadError = damaged.hasUnreadableSectors();
+            return page;
+        });
     }
 
     /** A worker that is no longer a replica of the index file does not otherwise repair its copy. */
@@ -110,7 +118,7 @@ public final class SurvivingRows {
         }
         if (!store.isIntact(indexName)) {
             return store.streamBlob(indexName, Scheduler.WorkClass.BACKGROUND, source -> {
-                DamagedIndex index = new DamagedIndex(source, indexName);
+                DamagedIndex index = new DamagedIndex(new ZeroFillingSource(source), indexName);
                 page.selectRows(Math.toIntExact(index.getSummary().getRowCount()), index::getId);
                 return index.getSummary();
             });
@@ -142,6 +150,7 @@ public final class SurvivingRows {
         private int[] selectedRows = {};
         private long[] selectedIds = {};
         private int nextRow = END_OF_FILE;
+        private boolean hasReadError;
 
         Page(PageRequest request, int maxBytes) {
             this.request = request;
@@ -169,8 +178,9 @@ public final class SurvivingRows {
         }
 
         ByteBuffer encodeReply() {
-            ByteBuffer reply =
-                    Codec.allocateBulk(Integer.BYTES + rows.getSerializedSize()).putInt(nextRow);
+            ByteBuffer reply = Codec.allocateBulk(Integer.BYTES + 1 + rows.getSerializedSize())
+                    .putInt(nextRow)
+                    .put((byte) (hasReadError ? 1 : 0));
             rows.writeTo(reply);
             return reply.flip();
         }

@@ -34,6 +34,7 @@ public final class BlobStore {
     private final Scheduler scheduler;
     private final long reservedBytes;
     private final IntactFiles intactFiles;
+    private final WriteFailures writeFailures;
 
     /** The temporary files whose deletion has failed. */
     private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
@@ -45,6 +46,7 @@ public final class BlobStore {
         this.scheduler = scheduler;
         this.reservedBytes = reservedBytes;
         this.intactFiles = new IntactFiles(disk);
+        this.writeFailures = new WriteFailures(scheduler);
     }
 
     /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
@@ -104,6 +106,11 @@ public final class BlobStore {
     /** Returns the free space above the reserve. */
     public long getUsableBytes() {
         return Math.max(0, scheduler.runWork(Scheduler.WorkClass.DISK, disk::getUsableBytes) - reservedBytes);
+    }
+
+    /** Like {@link #getUsableBytes}, but limited by recent {@link WriteFailures}. Those refuse no write, since only a write shows their end. */
+    long estimateWritableBytes() {
+        return Math.min(getUsableBytes(), writeFailures.getLimitBytes());
     }
 
     /** Opens file {@code name} for {@code reader}. An I/O error marks the file as damaged; another format version does not. */
@@ -180,9 +187,28 @@ public final class BlobStore {
 
     /** Creates a file for about {@code expectedBytes}, which is deleted on close unless it is committed. */
     public TemporaryFile createTemporaryFile(long expectedBytes) {
+        return createFile(expectedBytes, new TemporaryFile.WriteListener() {
+            @Override
+            public void recordFailure(long acceptedBytes, IOException error) {
+                writeFailures.recordFailure(expectedBytes, acceptedBytes, error);
+            }
+
+            @Override
+            public void recordCommit(long size) {
+                writeFailures.recordSuccess(size);
+            }
+        });
+    }
+
+    /** Creates a file whose failures are not recorded, because the {@link DiskProbe} reports them and their end itself. */
+    TemporaryFile createProbeFile() {
+        return createFile(0, new TemporaryFile.WriteListener() {});
+    }
+
+    private TemporaryFile createFile(long expectedBytes, TemporaryFile.WriteListener listener) {
         checkSpace(expectedBytes);
         String name = TEMPORARY_PREFIX + Long.toHexString(scheduler.getRandomLong());
-        return new TemporaryFile(disk, scheduler, name, intactFiles, abandonedNames::add);
+        return new TemporaryFile(disk, scheduler, name, intactFiles, abandonedNames::add, listener);
     }
 
     /** Throws unless {@code expectedBytes} are usable. */

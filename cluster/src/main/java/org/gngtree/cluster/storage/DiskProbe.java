@@ -71,7 +71,7 @@ public final class DiskProbe {
     }
 
     private boolean tryWriteFile() {
-        try (TemporaryFile file = store.createTemporaryFile(0)) {
+        try (TemporaryFile file = store.createProbeFile()) {
             file.appendBytes(ByteBuffer.allocate(1));
             file.syncContents();
             isReadable = tryReadFile(file);

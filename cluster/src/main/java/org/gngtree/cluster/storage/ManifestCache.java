@@ -53,13 +53,14 @@ public final class ManifestCache {
     private final ResidentManifests manifests;
     private final Memoizer<String, LoadedManifest> loads = new Memoizer<>();
     private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT, true);
-    private final Memoizer<PieceRequest, ByteBuffer> forwardedPieces = new Memoizer<>();
+    private final ForwardedPieces<PieceRequest> forwardedPieces;
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
         this.node = node;
         this.store = store;
         this.transfer = transfer;
         this.manifests = new ResidentManifests(node.memory());
+        this.forwardedPieces = new ForwardedPieces<>(node.scheduler(), node.memory());
         node.rpc().registerHandler(READ_PIECE, this::getPiece);
     }
 
@@ -129,7 +130,10 @@ public final class ManifestCache {
         Predicate<String> isObsolete = name -> !catalog.isOwnerActive(BlobNames.getOwnerId(name))
                 && !catalog.blobs().containsKey(name);
         manifests.removeManifests(isObsolete);
-        forwardedPieces.removeKeys(request -> isObsolete.test(request.blob().name()));
+    }
+
+    void removeExpiredPieces() {
+        forwardedPieces.removePieces(_ -> false);
     }
 
     /** Returns {@code blob} with every member as a possible source, after its replicas. */
@@ -144,7 +148,7 @@ public final class ManifestCache {
         if (!store.hasBlob(blob)) {
             Tasks.tryAction("Storing " + blob.name(), () -> store.storeBytes(blob.name(), bytes));
         }
-        forwardedPieces.removeKeys(request -> request.blob().name().equals(blob.name()));
+        forwardedPieces.removePieces(request -> request.blob().name().equals(blob.name()));
         return bytes;
     }
 
@@ -168,7 +172,7 @@ public final class ManifestCache {
         if (store.hasBlob(blob)) {
             return transfer.readPiece(node.getName(), blob, request.position(), request.length());
         }
-        return forwardedPieces.getValue(request, () -> {
+        return forwardedPieces.getPiece(request, () -> {
             Optional<String> parent = findParent();
             return parent.isPresent()
                     ? node.peers().callNode(parent.get(), READ_PIECE, request)

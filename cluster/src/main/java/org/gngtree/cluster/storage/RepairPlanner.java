@@ -128,10 +128,7 @@ public final class RepairPlanner {
         List<String> confirmed = health.listConfirmedReplicas(blob);
         if (confirmed.isEmpty()
                 && BlobKind.fromName(blob.name()).getReplication() == BlobKind.Replication.IRREPLACEABLE) {
-            // A draining worker keeps its damaged copy until the rows in it are stored elsewhere; see GarbageCollector.
-            return health.isLost(blob)
-                    ? blob.replicas().stream().filter(health::acceptsData).toList()
-                    : blob.replicas();
+            return health.isLost(blob) ? planLostReplicas(health, targets, blob) : blob.replicas();
         }
         List<String> viable = new ArrayList<>(blob.replicas());
         viable.removeIf(worker -> !health.isViable(worker, blob));
@@ -148,6 +145,20 @@ public final class RepairPlanner {
         return confirmed.containsAll(viable) && placement.isSufficient(viable)
                 ? dropSurplusReplicas(placement, viable)
                 : blob.replicas();
+    }
+
+    /**
+     * A draining worker keeps its damaged copy until the rows in it are stored elsewhere; see {@link GarbageCollector}. Only a
+     * replica runs the {@link ReplicaMerger}, so a label file needs one that is able to store the result.
+     */
+    private static List<String> planLostReplicas(ReplicaHealth health, RepairTargets targets, Blob blob) {
+        List<String> replicas = new ArrayList<>(blob.replicas());
+        replicas.removeIf(worker -> !health.acceptsData(worker));
+        if (BlobKind.LABELS.matchesName(blob.name())
+                && replicas.stream().noneMatch(worker -> health.isViable(worker, blob))) {
+            replicas.addAll(targets.assignTargets(blob, List.of()));
+        }
+        return replicas;
     }
 
     /** Keeps the first replica of each zone before a second of any. The first of all, which has the row file, always stays. */

@@ -47,7 +47,7 @@ public final class ReplicaReconciler {
         this.manifests = manifests;
         this.diskProbe = diskProbe;
         this.collector = new GarbageCollector(node, store);
-        this.merger = new ReplicaMerger(node, store);
+        this.merger = new ReplicaMerger(node, store, transfer);
         this.report = new Heartbeat(node.getName(), 0, store.getVolumeId(), -1, Set.of(), Set.of(), 0);
     }
 
@@ -93,6 +93,7 @@ public final class ReplicaReconciler {
             manifests.evictManifests(catalog);
             node.rpc().getTrafficMeter().retainOwners(catalog::isOwnerActive);
         }
+        manifests.removeExpiredPieces();
         report = new Heartbeat(
                 node.getName(),
                 measureUsableBytes(),
@@ -106,7 +107,7 @@ public final class ReplicaReconciler {
     /** Returns 0 for a disk that has failed or is read-only, so that the leader places the missing files elsewhere. */
     private long measureUsableBytes() {
         try {
-            return diskProbe.isWritable() ? store.getUsableBytes() : 0;
+            return diskProbe.isWritable() ? store.estimateWritableBytes() : 0;
         } catch (UncheckedIOException error) {
             return 0;
         }
@@ -132,6 +133,7 @@ public final class ReplicaReconciler {
     }
 
     private void fetchMissingBlobs() {
+        merger.retainBlobs(report.missingBlobs());
         node.tasks().mapParallel(List.copyOf(report.missingBlobs()), FETCH_CONCURRENCY, name -> {
             Blob blob = node.getCatalog().blobs().get(name);
             if (blob == null || store.hasBlob(blob) || !blob.replicas().contains(node.getName())) {

@@ -23,6 +23,7 @@ public final class TemporaryFile implements AutoCloseable {
     private final String temporaryName;
     private final IntactFiles intactFiles;
     private final Consumer<String> onFailedDeletion;
+    private final WriteListener listener;
     private final Disk.WritableFile file;
     private final CRC32C checksum = new CRC32C();
     private @Nullable BlockOutputStream output;
@@ -33,7 +34,9 @@ public final class TemporaryFile implements AutoCloseable {
             Scheduler scheduler,
             String temporaryName,
             IntactFiles intactFiles,
-            Consumer<String> onFailedDeletion) {
+            Consumer<String> onFailedDeletion,
+            WriteListener listener) {
+        this.listener = listener;
         this.onFailedDeletion = onFailedDeletion;
         this.disk = disk;
         this.scheduler = scheduler;
@@ -98,9 +101,15 @@ public final class TemporaryFile implements AutoCloseable {
     /** Makes the file durable under {@code name} and returns it with no replicas. */
     public Blob commitAs(String name) {
         scheduler.runWork(Scheduler.WorkClass.DISK, () -> {
-            file.syncContents();
-            disk.renameFile(temporaryName, name);
-            disk.syncDirectory();
+            try {
+                file.syncContents();
+                disk.renameFile(temporaryName, name);
+                disk.syncDirectory();
+            } catch (IOException error) {
+                listener.recordFailure(0, error);
+                throw error;
+            }
+            listener.recordCommit(size);
             intactFiles.addFile(name);
             return true;
         });
@@ -140,8 +149,22 @@ public final class TemporaryFile implements AutoCloseable {
     }
 
     private void writeBytes(ByteBuffer source) throws IOException {
+        long previousSize = size;
         size += source.remaining();
-        file.appendBytes(source);
+        try {
+            file.appendBytes(source);
+        } catch (IOException error) {
+            listener.recordFailure(previousSize, error);
+            throw error;
+        }
+    }
+
+    /** Receives the outcome of the writes of one file. */
+    interface WriteListener {
+        /** {@code acceptedBytes} is the size before a failed append, and 0 after a failed commit. */
+        default void recordFailure(long acceptedBytes, IOException error) {}
+
+        default void recordCommit(long size) {}
     }
 
     /** Writes to a stream that it does not close. */

@@ -113,6 +113,9 @@ final class DiskHandle implements Disk {
         @Override
         public void appendBytes(ByteBuffer source) throws IOException {
             checkOpen();
+            if ((long) file.getSize() + source.remaining() > disk.getMaxFileBytes()) {
+                throw new IOException("File too large");
+            }
             file.appendBytes(source, disk.allocateSpace(source.remaining()));
             if (source.hasRemaining()) {
                 throw new IOException("No space left on device");

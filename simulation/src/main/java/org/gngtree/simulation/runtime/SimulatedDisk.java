@@ -22,6 +22,7 @@ public final class SimulatedDisk {
     private final SortedMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private long usableBytes = CAPACITY_BYTES;
+    private long maxFileBytes = Long.MAX_VALUE;
 
     SimulatedDisk(SimulationRandom random, Observer observer) {
         this.random = random;
@@ -73,6 +74,15 @@ public final class SimulatedDisk {
 
     public void freeSpace() {
         usableBytes = CAPACITY_BYTES;
+    }
+
+    /** Sets a file size limit, which does not show in the free space. */
+    public void setMaxFileBytes(long byteCount) {
+        maxFileBytes = byteCount;
+    }
+
+    long getMaxFileBytes() {
+        return maxFileBytes;
     }
 
     long getUsableBytes() {

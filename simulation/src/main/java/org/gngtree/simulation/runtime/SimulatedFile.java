@@ -1,5 +1,6 @@
 package org.gngtree.simulation.runtime;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.gngtree.core.data.CorruptDataException;
@@ -11,6 +12,7 @@ public final class SimulatedFile {
     private int syncedSize;
     private boolean damaged;
     private boolean failsMappedReads;
+    private long unreadablePosition = -1;
 
     public int getSize() {
         return size;
@@ -56,6 +58,11 @@ public final class SimulatedFile {
         syncedSize = Math.min(syncedSize, size);
     }
 
+    /** Makes every read that includes {@code position} fail, or none if it is -1. */
+    public void setUnreadablePosition(long position) {
+        unreadablePosition = position;
+    }
+
     /** Makes the disk fail every page fault in a memory mapping of this file. */
     public void failMappedReads() {
         failsMappedReads = true;
@@ -76,7 +83,10 @@ public final class SimulatedFile {
         size += length;
     }
 
-    void readFully(long position, ByteBuffer destination) throws CorruptDataException {
+    void readFully(long position, ByteBuffer destination) throws IOException {
+        if (position <= unreadablePosition && unreadablePosition < position + destination.remaining()) {
+            throw new IOException("Input/output error");
+        }
         if (position + destination.remaining() > size) {
             throw new CorruptDataException(
                     "a read of " + destination.remaining() + " bytes at " + position + " exceeds the size " + size);
