@@ -9,7 +9,7 @@ that could not exist. In a cluster that had grown from one worker to three, a dr
 removed workers, and lacks those added since.
 
 **Fix.** The bound is `Catalog.minReplicaCount`. The first leader sets it from cluster.json, or, in an upgraded catalog with files, from the
-workers that accept data. Adding a file raises it to the number of that file's replicas, and nothing lowers it. The state machine
+workers that accept data, which [K130](K130-upgraded-replica-count.md) corrects. Adding a file raises it to the number of that file's replicas, and nothing lowers it. The state machine
 checks each drain against it. An old log has no `InitializeReplicaCount`, so it replays as before.
 
 | Rejected rule | Why |
