@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
-/** A removal is repeated with its idempotency key at each stage of a worker's return under the same name. */
+/** Checks which nodes can be removed, and what a removal does to a node that returns. */
 class NodeRemovalTest {
     private final ScriptedCluster scripted = new ScriptedCluster();
 
+    /** A removal is repeated with its idempotency key at each stage of a worker's return under the same name. */
     @Test
     void duplicateDoesNotRemoveAWorkerThatRegisteredAgain() {
         scripted.runScenario(() -> {
@@ -41,6 +43,30 @@ class NodeRemovalTest {
 
             removeNode(worker, "fourth");
             assertThat(isMember(worker)).isFalse();
+        });
+    }
+
+    /** A simulated coordinator keeps running after its removal, and tries to register. */
+    @Test
+    void onlyOneOfTwoCoordinatorsIsRemovedWhileItRuns() {
+        scripted.runUnchecked(() -> {
+            List<SimulatedNode> coordinators = scripted.cluster.listNodes(node -> !node.isWorker());
+            assertThatThrownBy(() -> removeNode(coordinators.get(2), "first")).hasMessageContaining("still running");
+            scripted.cluster.retireNode(coordinators.get(2));
+            scripted.client.sleep(Duration.ofSeconds(20));
+            removeNode(coordinators.get(2), "second");
+            String leader = scripted.client
+                    .callNode(coordinators.getFirst(), api -> api.getClusterStatus())
+                    .leader();
+            SimulatedNode follower = coordinators.get(leader.equals("coordinator-0") ? 1 : 0);
+
+            removeNode(follower, "third");
+
+            scripted.client.sleep(Duration.ofSeconds(20));
+            assertThat(isMember(follower)).isFalse();
+            scripted.cluster.retireNode(follower);
+            assertThatThrownBy(() -> removeNode(scripted.cluster.getNode(leader), "fourth"))
+                    .hasMessageContaining("only voter");
         });
     }
 

@@ -185,6 +185,7 @@ public final class Leadership {
     /** Registers a node and returns a position that lists it. Nodes that start together share log entries. */
     public HistoryPosition registerNode(Registration registration) {
         if (!registration.isRecordedIn(getCatalog())) {
+            checkNotRemoved(registration.descriptor());
             pendingRegistrations.put(registration.descriptor().name(), registration);
             registrationCommit.runUntil(() -> registration.isRecordedIn(getCatalog()));
         }
@@ -192,7 +193,7 @@ public final class Leadership {
     }
 
     /**
-     * Removes a stopped node from the catalog, and from the consensus group if it is a coordinator. This also works in
+     * Removes a node from the catalog, and from the consensus group if it is a coordinator. This also works in
      * an unconfirmed history, which would otherwise wait for lost workers for ever.
      */
     public CommandResult removeNode(LeaderMethods.RemovalRequest removal) {
@@ -219,7 +220,14 @@ public final class Leadership {
 
     private void prepareRemoval(Catalog catalog, String name) {
         Member member = catalog.requireMember(name);
-        if (!hasHeartbeatTimedOut(name)) {
+        List<String> voters = log.listVoters();
+        if (voters.equals(List.of(name))) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT, "node '" + name + "' is the only voter; add a coordinator first");
+        }
+        // Two voters have no majority once one of them has stopped.
+        boolean mayBeRunning = isCoordinator(name) && voters.size() <= 2;
+        if (!mayBeRunning && !hasHeartbeatTimedOut(name)) {
             throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
         }
         if (member.descriptor().role() == NodeRole.COORDINATOR) {
@@ -255,6 +263,13 @@ public final class Leadership {
         if (generation < latestGeneration) {
             throw new ApiException(
                     ErrorCode.FORBIDDEN, NodeDescriptor.describeReplacement(name, generation, latestGeneration));
+        }
+    }
+
+    /** The error is retryable, because a replacement may call before it has claimed the name. */
+    private void checkNotRemoved(NodeDescriptor descriptor) {
+        if (descriptor.role() == NodeRole.COORDINATOR && log.isRemoved(descriptor.name())) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, descriptor.name() + " has been removed from the cluster");
         }
     }
 

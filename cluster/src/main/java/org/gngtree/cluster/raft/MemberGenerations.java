@@ -2,6 +2,7 @@ package org.gngtree.cluster.raft;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -49,11 +50,10 @@ final class MemberGenerations {
         return getLocalClaim().incarnation().equals(incarnation);
     }
 
-    /** The time also exceeds the claims that no reply has reported, as before the first start of a forced recovery. */
     synchronized void claimName() throws IOException {
         latestLocalClaim = new NameClaim(
                 localMember.generation(),
-                Math.max(latestLocalClaim.sequence() + 1, System.currentTimeMillis()),
+                latestLocalClaim.selectNextSequence(),
                 incarnation,
                 localMember.transportAddress());
         // A claim that others know but this disk lacks could, at the next address, count as that of a replacement.
@@ -61,11 +61,34 @@ final class MemberGenerations {
         claims = storedClaims;
     }
 
+    /**
+     * Durably records that {@code name} has left the group. If that {@code leavesSoleVoter}, all removals become final,
+     * so that not even an old copy of that voter's disk has to wait for the removed members.
+     */
+    synchronized void recordRemoval(String name, boolean leavesSoleVoter) throws IOException {
+        Map<String, NameClaim> changed = new HashMap<>(claims);
+        changed.put(name, getClaim(name).createRemoval(leavesSoleVoter));
+        changed.replaceAll((_, claim) -> claim.isRemoval() ? claim.createRemoval(leavesSoleVoter) : claim);
+        storeClaims(Map.copyOf(changed));
+        claims = storedClaims;
+    }
+
+    NameClaim getClaim(String name) {
+        return NameClaim.getClaim(claims, name);
+    }
+
+    /** An empty disk may take over a removed name, unless the operator has also deleted it from a peer's options. */
+    synchronized void checkNotRetired(List<String> peerConfiguredNames) throws IOException {
+        if (latestLocalClaim.isRemoval() && !peerConfiguredNames.contains(localMember.name())) {
+            throw new IOException(getLocalClaim().describeReplacement(localMember.name(), latestLocalClaim));
+        }
+    }
+
     boolean isSenderReplaced(PeerMessage message) {
         String name = message.sender().name();
         return NameClaim.getClaim(message.claims(), name)
                 .isReplacedBy(
-                        NameClaim.getClaim(claims, name),
+                        getClaim(name),
                         message.sender(),
                         message.incarnation(),
                         message.state().position());
@@ -104,7 +127,7 @@ final class MemberGenerations {
     }
 
     private NameClaim getLocalClaim() {
-        return NameClaim.getClaim(claims, localMember.name());
+        return getClaim(localMember.name());
     }
 
     private Map<String, NameClaim> withLocalClaim(Map<String, NameClaim> baseClaims, NameClaim claim) {

@@ -90,6 +90,14 @@ final class MemberStarter implements PeerPoller.LocalMember {
         }
     }
 
+    /** Returns once a majority of the voters has stored this member's claims, so that every later leader has them. */
+    void publishClaims() {
+        PollResult poll = poller.pollMembers(0);
+        if (2 * poll.getMissingNames().size() >= poll.getVoters().size()) {
+            throw new UncheckedIOException(new IOException("the voters " + poll.getMissingNames() + " did not reply"));
+        }
+    }
+
     private void adjustElectionTimeout(RaftServer.Division division) {
         writeProbe.observePoll(division.getInfo().getLeaderId() != null);
         new ElectionTimeout(division).adjustTimeout(selectElectionTimeout());
@@ -190,13 +198,13 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     /**
      * Returns whether the options of the sender, which omit the voter {@code name}, show that it is retired. Those of a
-     * former member, which has a log, or of a member that is older than the voter may predate the voter's addition.
+     * former member, which has a log or a removal, or of a member that is older than the voter may predate the voter's addition.
      */
     private boolean isRetiredBy(PeerMessage message, String name) {
         return poller.isUnresponsive(name)
                 && message.state().position().equals(LogPosition.EMPTY)
-                && message.sender().generation()
-                        >= NameClaim.getClaim(generations.getClaims(), name).generation();
+                && !generations.getClaim(message.sender().name()).isRemoval()
+                && message.sender().generation() >= generations.getClaim(name).generation();
     }
 
     private void recordEpoch(MemberState state) {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.ReentrantLock;
@@ -47,6 +48,7 @@ final class MessageGate {
 
     private volatile boolean open;
     private volatile boolean stalled;
+    private volatile long earliestCandidacyNanoTime = System.nanoTime();
 
     MessageGate(
             String name,
@@ -74,6 +76,10 @@ final class MessageGate {
 
     void setStalled(boolean stalled) {
         this.stalled = stalled;
+    }
+
+    void suspendCandidacy(Duration duration) {
+        earliestCandidacyNanoTime = System.nanoTime() + duration.toNanos();
     }
 
     long getEpoch() {
@@ -117,6 +123,9 @@ final class MessageGate {
 
     /** Called before this member sends a vote request. */
     void checkCandidacy(RequestVoteRequestProto request) throws IOException {
+        if (System.nanoTime() - earliestCandidacyNanoTime < 0) {
+            throw new IOException(name + " is no candidate while it hands over the leadership");
+        }
         if (!open
                 || stalled
                 || !lastWrite.isDone()

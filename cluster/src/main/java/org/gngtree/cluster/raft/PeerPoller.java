@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -91,7 +92,10 @@ final class PeerPoller {
         latestReplies = replies;
         Map<String, MemberState> states = new HashMap<>(Map.of(options.name(), localMember.getState()));
         replies.forEach((name, reply) -> states.put(name, reply.state()));
-        return PollResult.fromReplies(options.name(), states, options.getMemberNames());
+        List<String> configuredNames = options.getMemberNames().stream()
+                .filter(name -> !generations.getClaim(name).isFinalRemoval())
+                .toList();
+        return PollResult.fromReplies(options.name(), states, configuredNames);
     }
 
     byte[] answerRequest(byte[] bytes) throws IOException {
@@ -120,6 +124,7 @@ final class PeerPoller {
     private void observeSender(PeerMessage message) {
         try {
             generations.mergeClaims(message.claims(), localMember.getState().position());
+            generations.checkNotRetired(message.configuredNames());
         } catch (IOException exception) {
             localMember.reportFailure(exception);
             throw new UncheckedIOException(exception);

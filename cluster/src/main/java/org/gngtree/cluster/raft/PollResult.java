@@ -17,7 +17,7 @@ import org.gngtree.cluster.raft.MemberState.Integrity;
  *
  * @param localName the polling member
  * @param states another member that {@link MemberState#yieldsTo yields} is listed as {@link MemberState#LOST}
- * @param configuredNames the members in the options; they form the group while every log is empty
+ * @param configuredNames the members in the options, except those removed for good; they form the group while every log is empty
  */
 record PollResult(String localName, Map<String, MemberState> states, List<String> configuredNames) {
     private static final String FORCED_RECOVERY_STEP =

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * back empty, damaged or as an old copy.
  *
  * <p>A member starts once a majority plus one of the group, at most all of it, has reported its state. A running
- * coordinator that is not in the group is added by the leader. All timeouts use the monotonic clock.
+ * coordinator that is not in the group is added by the leader, unless it was removed. All timeouts use the monotonic clock.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
@@ -117,7 +118,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     @Override
     public CompletableFuture<Void> removeMember(String name) {
-        return callMember(running -> running.removeMember(name));
+        return callMember(running -> running.removeMember(name))
+                .thenRunAsync(() -> Objects.requireNonNull(memberStarter).publishClaims(), RatisMember.BACKGROUND);
+    }
+
+    @Override
+    public boolean isRemoved(String name) {
+        RatisMember running = findRunningMember();
+        return running != null && running.isRemoved(name);
     }
 
     @Override

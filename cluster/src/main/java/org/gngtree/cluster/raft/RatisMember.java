@@ -61,6 +61,8 @@ final class RatisMember implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisMember.class);
     private static final long REQUEST_TIMEOUT_SECONDS = 60;
 
+    private final RatisOptions options;
+    private final MemberGenerations generations;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
@@ -93,6 +95,8 @@ final class RatisMember implements Closeable {
             Duration electionTimeout,
             Consumer<Throwable> failureHandler)
             throws IOException {
+        this.options = options;
+        this.generations = generations;
         layout = StorageLayout.fromOptions(options);
         damaged = Files.exists(layout.getDamageMarkerFile());
         bootstrapping = Files.exists(layout.getBootstrapMarkerFile());
@@ -233,19 +237,22 @@ final class RatisMember implements Closeable {
     }
 
     CompletableFuture<Void> removeMember(String name) {
-        if (name.equals(division.getId().toString())) {
-            return CompletableFuture.failedFuture(
-                    new IllegalArgumentException("coordinator " + name + " is running; stop it before removing it"));
+        if (name.equals(options.name())) {
+            gate.suspendCandidacy(getCommitTimeout());
+            stepDown(division);
+            return CompletableFuture.failedFuture(new IOException(name + " steps down before its removal"));
         }
-        return changeVoters(voters -> voters.stream()
-                .filter(peer -> !peer.getId().toString().equals(name))
-                .toList());
+        return changeMembership(() -> removeVoter(name).thenCompose(_ -> recordRemoval(name)));
+    }
+
+    boolean isRemoved(String name) {
+        return generations.getClaim(name).isRemoval();
     }
 
     /**
      * Reconnects to the sender if necessary. On the leader, adds a started sender that is not in the group. A voter
      * that is missing from that sender's options and satisfies {@code isRetired} would block the sender's poll.
-     * It is removed first, and like any member is added again if it does return.
+     * It is removed first. Unless the generations prove that those options are the newer ones, it may return.
      */
     void observePeer(PeerMessage message, boolean reconnected, Predicate<String> isRetired) {
         if (reconnected) {
@@ -257,11 +264,24 @@ final class RatisMember implements Closeable {
         if (leaderTerm < 0 || isInConfiguration(peer.getId())) {
             return;
         }
+        if (isRetiredWithoutRecord(message)) {
+            startMembershipChange(
+                    "Retiring " + peer.getId(),
+                    () -> recordRemoval(message.sender().name()));
+            return;
+        }
         Optional<String> retiredName = listNames(division.getRaftConf().getCurrentPeers()).stream()
                 .filter(name -> !message.configuredNames().contains(name) && isRetired.test(name))
                 .findFirst();
         if (retiredName.isPresent()) {
-            startMembershipChange("Removing " + retiredName.get(), () -> removeMember(retiredName.get()));
+            String name = retiredName.get();
+            boolean isProven =
+                    message.sender().generation() > generations.getClaim(name).generation();
+            startMembershipChange(
+                    "Removing " + name,
+                    () -> removeVoter(name)
+                            .thenCompose(
+                                    _ -> isProven ? recordRemoval(name) : CompletableFuture.completedFuture(null)));
         } else if (message.started() && Epochs.getEpoch(peerTerm) == gate.getEpoch()) {
             // Ratis ignores a higher term in the replies of a member that it is adding, and would retry forever.
             startMembershipChange(
@@ -302,15 +322,47 @@ final class RatisMember implements Closeable {
         }
     }
 
+    /**
+     * Returns whether the sender, which is no voter, was one earlier in this epoch, and was deleted from this member's
+     * options. Releases up to 0.3.0 recorded no removals.
+     */
+    private boolean isRetiredWithoutRecord(PeerMessage message) {
+        Member sender = message.sender();
+        MemberState state = message.state();
+        return state.voters().contains(sender.name())
+                && state.previousVoters().isEmpty()
+                && Epochs.getEpoch(state.position().term()) == gate.getEpoch()
+                && state.position().isBefore(gate.getPosition(division))
+                && !options.getMemberNames().contains(sender.name())
+                && sender.generation() == 0;
+    }
+
+    private CompletableFuture<Void> removeVoter(String name) {
+        return changeVoters(voters -> voters.stream()
+                .filter(peer -> !peer.getId().toString().equals(name))
+                .toList());
+    }
+
+    private CompletableFuture<Void> recordRemoval(String name) {
+        return submitRequest(() -> {
+            generations.recordRemoval(name, getState().hasSoleVoter());
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
     private void startMembershipChange(String description, Supplier<CompletableFuture<Void>> change) {
-        if (changingMembers.compareAndSet(false, true)) {
-            change.get().whenComplete((result, error) -> {
-                changingMembers.set(false);
-                if (error != null) {
-                    LOGGER.info("{} failed and will be retried: {}", description, error.toString());
-                }
-            });
-        }
+        changeMembership(() -> change.get().whenComplete((_, error) -> {
+            if (error != null) {
+                LOGGER.info("{} failed and will be retried: {}", description, error.toString());
+            }
+        }));
+    }
+
+    /** Runs one change at a time, so that a member is not added again before its removal is recorded. */
+    private CompletableFuture<Void> changeMembership(Supplier<CompletableFuture<Void>> change) {
+        return changingMembers.compareAndSet(false, true)
+                ? change.get().whenComplete((_, _) -> changingMembers.set(false))
+                : CompletableFuture.failedFuture(new IOException("another change of the voters is in progress"));
     }
 
     private Integrity getIntegrity() {

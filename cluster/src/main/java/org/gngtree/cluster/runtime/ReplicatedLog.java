@@ -50,8 +50,14 @@ public interface ReplicatedLog {
     /** Answers a message that another member sent through {@link Peers}. */
     CompletableFuture<byte[]> handlePeerMessage(byte[] message);
 
-    /** Removes the stopped coordinator {@code name} from the group, if it is a member. Works on the leader only. */
+    /**
+     * Removes the coordinator {@code name} from the group, and ends its process if that runs or returns. Works on the
+     * leader only. A leader that is itself {@code name} steps down and fails, so that the call is repeated on its successor.
+     */
     CompletableFuture<Void> removeMember(String name);
+
+    /** Returns whether the coordinator {@code name} was removed, and no replacement has taken its name since. */
+    boolean isRemoved(String name);
 
     /** Reads this member's disk, even before the member has started. Fails if the log is empty or known to lack entries. */
     CompletableFuture<StoredLog> readStoredLog();

@@ -108,6 +108,11 @@ final class LoopbackGroup implements Closeable {
         members.add(createMember(members.size(), 0));
     }
 
+    /** Like {@link #addMember}, but with a generation above those of the others, as {@code init --add} assigns it. */
+    void addNewerMember() {
+        members.add(createMember(members.size(), members.size()));
+    }
+
     /** Gives the member new addresses in the options of the members that start afterwards. */
     void changeAddresses(int index) {
         members.set(index, createMember(index, members.get(index).generation()));

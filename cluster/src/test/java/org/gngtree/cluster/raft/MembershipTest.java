@@ -1,7 +1,6 @@
 package org.gngtree.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,14 +38,12 @@ class MembershipTest {
     }
 
     @Test
-    void removedMemberIsNotAwaitedAndJoinsWhenItStartsAgain() {
+    void removedMemberIsNotAwaitedAndJoinsWithEmptyDisk() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
             int leader = group.startGroup(10);
             int removed = (leader + 1) % 3;
             group.stopMembers(removed);
             RatisLog log = group.getLog(leader);
-            assertThatThrownBy(() -> log.removeMember("coordinator-" + leader).join())
-                    .hasMessageContaining("is running");
             log.removeMember("coordinator-" + removed).join();
             log.removeMember("coordinator-" + removed).join();
 
@@ -54,6 +51,7 @@ class MembershipTest {
             group.startMembers(group.listOthers(removed));
             group.awaitConvergence();
 
+            group.eraseDisk(removed);
             group.startMembers(removed);
             group.awaitConvergence();
         }

@@ -93,6 +93,11 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
+    public boolean isRemoved(String name) {
+        return !listVoters().contains(name);
+    }
+
+    @Override
     public CompletableFuture<StoredLog> readStoredLog() {
         return CompletableFuture.completedFuture(
                 group.readStoredLog(process.getMachine().getName()));

@@ -1,0 +1,145 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that a group of any size can retire a member, and that the member stays out. */
+@Execution(ExecutionMode.CONCURRENT)
+class RetirementTest {
+    @TempDir
+    Path root;
+
+    /** All options keep listing five members. */
+    @Test
+    void groupShrinksFromFiveMembersToOne() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            group.startGroup(10);
+            for (int retired = 4; retired >= 2; retired--) {
+                group.stopMembers(retired);
+                removeMember(group, retired);
+                assertStartIsRefused(group, retired);
+            }
+            removeMember(group, 1);
+            group.stopMembers(0, 1);
+
+            group.startMembers(0);
+            group.awaitConvergence();
+
+            group.eraseDisk(4);
+            assertStartIsRefused(group, 4);
+        }
+    }
+
+    @ParameterizedTest(name = "it is the leader: {0}")
+    @ValueSource(booleans = {false, true})
+    void oneOfTwoMembersIsRemovedWhileItRuns(boolean isLeader) {
+        try (LoopbackGroup group = new LoopbackGroup(root, 2)) {
+            int leader = group.startGroup(10);
+            int retired = isLeader ? leader : 1 - leader;
+
+            removeMember(group, retired);
+
+            LoopbackGroup.waitUntil("the removed member stops", () -> group.hasFailed(retired));
+            group.stopMembers(retired);
+            assertStartIsRefused(group, retired);
+            group.startMembers(group.addReplacement(retired));
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void removalOutlivesDiskOfLeader() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(2);
+            removeMember(group, 2);
+            int leader = group.awaitLeader();
+            group.stopMembers(0, 1);
+            group.eraseDisk(leader);
+
+            group.startMembers(0, 1);
+
+            assertStartIsRefused(group, 2);
+        }
+    }
+
+    @Test
+    void emptyDiskIsRefusedOnceOptionsOmitItsName() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            retireLastMemberAndStopGroup(group);
+            group.eraseDisk(2);
+
+            group.startMembers(0, 1);
+
+            assertStartIsRefused(group, 2);
+        }
+    }
+
+    /** Release 0.3.0 stored no claims. */
+    @Test
+    void memberRetiredBeforeUpgradeIsRefused() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            retireLastMemberAndStopGroup(group);
+            for (int index : group.listIndexes()) {
+                Files.delete(group.getLayout(index).getGenerationFile());
+            }
+
+            group.startMembers(0, 1);
+
+            assertStartIsRefused(group, 2);
+        }
+    }
+
+    @Test
+    void voterThatItsSuccessorHasRemovedIsRefused() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(1);
+            group.addNewerMember();
+            group.configureMembers(3, 0, 2, 3);
+            group.startMembers(3);
+            group.awaitConvergence();
+
+            assertStartIsRefused(group, 1);
+        }
+    }
+
+    private static void retireLastMemberAndStopGroup(LoopbackGroup group) {
+        group.startGroup(10);
+        group.stopMembers(2);
+        removeMember(group, 2);
+        group.stopMembers(0, 1);
+        IntStream.of(0, 1).forEach(index -> group.configureMembers(index, 0, 1));
+    }
+
+    /** Repeats the call on the current leader, as a node does. */
+    private static void removeMember(LoopbackGroup group, int index) {
+        LoopbackGroup.waitUntil(
+                "member " + index + " is removed",
+                () -> group.getLog(group.awaitLeader())
+                        .removeMember("coordinator-" + index)
+                        .handle((_, error) -> error == null)
+                        .join());
+    }
+
+    private static void assertStartIsRefused(LoopbackGroup group, int index) {
+        group.startMembers(index);
+        LoopbackGroup.waitUntil(
+                "member " + index + " stops or votes",
+                () -> group.hasFailed(index) || group.getLog(index).isVoting());
+        assertThat(group.hasFailed(index)).as("member %d has stopped", index).isTrue();
+        group.stopMembers(index);
+        group.awaitConvergence();
+        assertThat(group.getLog(group.awaitLeader()).listVoters()).doesNotContain("coordinator-" + index);
+    }
+}

@@ -1,0 +1,36 @@
+# K135: a retired coordinator that started once became a voter again
+
+**Found by** an independent model tester (operator).
+
+**How it showed.** One of three coordinators was stopped, removed with `node remove` and deleted from `cluster.json`. Its machine then started with its
+old directory and file, and it voted again. Once it was off, restarted coordinators waited for it.
+
+**Cause.** The leader added every running coordinator that was no voter. A removal left no record.
+
+**Fix.** A removal is now a [claim](K121-replaced-before-upgrade.md) to the name that no process holds. The leader stores it after the change of the voters, and replies
+once a majority has it. Claims already reach every later leader, outlive an erased disk and a forced recovery, and end the processes that precede them.
+
+| The removed coordinator starts | Result |
+|---|---|
+| With a log | It exits, and does not register |
+| With an empty directory, and a running coordinator's `cluster.json` omits it | It exits |
+| With any directory, after a removal that left one voter | It exits ([K136](K136-one-of-two-coordinators.md)) |
+| With a log, after a removal by release 0.3.0, and the leader's `cluster.json` omits it | The leader records the removal, and it exits |
+| With an empty directory, while all coordinators still run with a file that lists it | It joins. This is a replacement on the same machine, which `MaintenanceIT` performs |
+| With a higher generation | It joins |
+
+The removal that a successor causes ([K72](K72-deleted-coordinator.md)) is recorded too, if the successor's generation proves its file to be the newer one.
+The file of a removed coordinator removes no voter.
+
+| Rejected | Reason |
+|---|---|
+| Admit only the names in the leader's `cluster.json` | An added coordinator joins without a restart of the others |
+| Record the removal before the change of the voters | If the change fails, a voter is locked out. Of two voters, it would then always fail |
+| Record it in the catalog | Polls run before the log is applied, and a forced recovery can lose the entry |
+
+**Limit.** Nothing records a removal by an earlier release. Such a coordinator still joins with an empty directory, or if the leader's file lists it.
+Repeat `node remove` then.
+
+**Cost.** A removal takes one more poll, and one durable write per voter. Undoing it needs `init --replace` or an empty directory.
+
+**Tests.** `RetirementTest`. A case of `MembershipTest` expected a removed member to join with its old disk, and now erases that disk.

@@ -1,0 +1,22 @@
+# K136: one of two coordinators could not be retired
+
+**Found by** an independent model tester (operator).
+
+**How it showed.** `node remove` got 409 while the coordinator ran, and "no leader is available" once it was stopped.
+
+**Cause.** The removal needs a majority of the old voters, which is both of two, but only a stopped node could be removed.
+
+**Fix.** One of two voters is removed while it runs, and the record of [K135](K135-retired-coordinator-returns.md) ends its process. If it leads, it
+first steps down and is no candidate for one commit timeout. The calling node repeats the request on the new leader.
+
+The remaining voter would still have waited, at its next start, for each coordinator in an outdated `cluster.json`: its disk may be an old copy, from before
+one of them rejoined. A removal that leaves one voter therefore makes all removals final. Those coordinators return only with a higher generation, so
+a file that lists them with the old one gives no reason to wait.
+
+**Rejected.** The survivor could remove a stopped peer by itself. Two sides of a partition could then both do so; that is what `--force-recovery` is for.
+Skipping every removed name in the poll would let an old copy of the sole voter start beside a coordinator that has rejoined with an empty directory.
+
+**Cost.** Removing the leader takes an election.
+
+**Tests.** `RetirementTest.oneOfTwoMembersIsRemovedWhileItRuns` and `groupShrinksFromFiveMembersToOne`, and `NodeRemovalTest.onlyOneOfTwoCoordinatorsIsRemovedWhileItRuns`.
+`RejoinModel` already removes running members. It does not model final removals.
