@@ -23,6 +23,10 @@ TABLES = {
         ("Key", ["c", "d"]),
         ("KEY", ["e", "f"]),
     ],
+    "list-names": [
+        ("f", [{"array": vector, "bag": {"values": vector}, "list": {"values": vector}} for vector in VECTORS]),
+        ("g.array", VECTORS),
+    ],
     "repeated-name": [("x", X), ("x", Y)],
     "nested-list": [("embedding", [[vector] for vector in VECTORS]), ("bbox", BOXES)],
     "decimal-list": [("embedding", [[Decimal("0.5")]] * 2), ("bbox", BOXES)],

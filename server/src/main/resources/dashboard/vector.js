@@ -8,7 +8,7 @@ const THOUSANDS_NUMBER = /^[+-]?[1-9]\d{0,2},\d{3}$/;
 const CERTAIN_COMMA_NUMBER = /,0\d|^-0,|e/i;
 
 /** A single number in parentheses, which a spreadsheet's accounting format shows for a negative one. */
-const PARENTHESIZED_NUMBER = /(?<![\w.])\(\s*\d*[.,]?\d+\s*\)/;
+const PARENTHESIZED_NUMBER = /(?<![\w.])\(\s*(\d*[.,]?\d+|\d+\.)(e[+\u2212-]?\d+)?\s*\)/i;
 const SEPARATOR = /\s*[,;]\s*|\s+/;
 const SEPARATOR_WITHOUT_COMMA = /\s*;\s*|\s+/;
 

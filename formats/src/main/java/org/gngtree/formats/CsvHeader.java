@@ -50,6 +50,9 @@ final class CsvHeader {
                 .toList();
         if (!candidates.isEmpty()) {
             int index = selectHeader(location, csvSample, candidates, values.size(), options);
+            if (options.vectorColumns().isEmpty()) {
+                checkUnnamedColumns(location, csvSample, index, valuesIndex);
+            }
             if (index < valuesIndex - 1
                     && options.hasHeader() == null
                     && !options.columnOrder().isEmpty()
@@ -85,6 +88,8 @@ final class CsvHeader {
             throws InvalidVectorFileException {
         List<Integer> remaining =
                 preferMatches(candidates, index -> sample.getNames(index).size() == columnCount);
+        remaining = preferMatches(
+                remaining, index -> index == candidates.getFirst() || !arePartialUnits(sample.getNames(index)));
         remaining = preferMatches(remaining, index -> hasDistinctNames(sample.getNames(index)));
         remaining = preferMatches(
                 remaining,
@@ -113,6 +118,45 @@ final class CsvHeader {
         }
         return preferMatches(remaining, index -> areSystematicNames(sample.getNames(index)))
                 .getLast();
+    }
+
+    /** Units for only the last columns have the form of a header with an unnamed index. Capitals such as A and B are more often names. */
+    private static boolean arePartialUnits(List<String> names) {
+        List<String> texts = names.stream()
+                .filter(name -> !DecimalNumbers.isPlaceholder(name))
+                .toList();
+        return names.getFirst().isEmpty()
+                && texts.stream().allMatch(UNIT.asMatchPredicate())
+                && !texts.stream().allMatch(text -> text.matches("[A-Z]"));
+    }
+
+    /** The header's unnamed columns are not read. If another line names one, its numbers must have the form of a row index. */
+    private static void checkUnnamedColumns(String location, CsvSample sample, int headerIndex, int valuesIndex)
+            throws InvalidVectorFileException {
+        int unnamedCount = (int)
+                sample.getNames(headerIndex).stream().takeWhile(String::isEmpty).count();
+        List<String> values = sample.records().get(valuesIndex);
+        if (values.stream().limit(unnamedCount).noneMatch(DecimalNumbers::isValue)
+                || (unnamedCount == 1 && startsWithDistinctIntegers(sample, valuesIndex))) {
+            return;
+        }
+        for (int index = 0; index < valuesIndex; index++) {
+            List<String> names = sample.getNames(index);
+            if (names.size() >= values.size()
+                    && IntStream.range(0, Math.min(unnamedCount, values.size()))
+                            .anyMatch(column ->
+                                    !names.get(column).isEmpty() && DecimalNumbers.isValue(values.get(column)))) {
+                throw createAmbiguityError(location, sample, index, headerIndex);
+            }
+        }
+    }
+
+    private static boolean startsWithDistinctIntegers(CsvSample sample, int valuesIndex) {
+        List<String> fields = IntStream.range(valuesIndex, sample.records().size())
+                .filter(index -> !sample.isComment(index))
+                .mapToObj(index -> sample.records().get(index).getFirst())
+                .toList();
+        return Set.copyOf(fields).size() == fields.size() && fields.stream().allMatch(field -> field.matches("\\d+"));
     }
 
     /** Free text consists neither of single letters nor of one word with different numbers, as {@code dim_0 dim_1} does. */

@@ -94,8 +94,11 @@ record CsvLayout(
         List<List<String>> rows = sample.subList(dataIndex, sample.size()).stream()
                 .filter(fields -> !CsvRecords.isComment(fields, separator))
                 .toList();
-        // A writer that quotes text has shown where the fields end.
-        if (csvSample.quotedRecords().nextSetBit(dataIndex) < 0) {
+        // A writer that quotes text has shown where the fields end, and a list of all coordinates confirms their
+        // number.
+        if (csvSample.quotedRecords().nextSetBit(dataIndex) < 0
+                && options.vectorColumns().size()
+                        < firstRow.stream().filter(DecimalNumbers::isValue).count()) {
             SeparatorCheck.checkRows(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         }

@@ -10,6 +10,7 @@ import org.gngtree.formats.Hdf5Object.MessageType;
 /** The shape, the type and the storage of an HDF5 dataset. */
 final class Hdf5Dataset {
     private static final int MIN_LAYOUT_VERSION = 3;
+    private static final int OLD_LAYOUT_RESERVED_BYTES = 5;
     private static final int MAX_LAYOUT_VERSION = 5;
     private static final int COMPACT = 0;
     private static final int CONTIGUOUS = 1;
@@ -79,7 +80,7 @@ final class Hdf5Dataset {
         if (object.hasMessage(MessageType.EXTERNAL_FILES)) {
             throw createError("is an external dataset, whose elements are in other files; copy them into this file");
         }
-        ByteBuffer message = object.requireMessage(MessageType.LAYOUT);
+        ByteBuffer message = upgradeLayout(object.requireMessage(MessageType.LAYOUT));
         int version = message.get();
         if (version < MIN_LAYOUT_VERSION || version > MAX_LAYOUT_VERSION) {
             throw new UnsupportedHdfException("version " + version + " of the layout message");
@@ -96,6 +97,23 @@ final class Hdf5Dataset {
             case COMPACT -> throw createError("is compact, but must have contiguous or chunked data");
             default -> throw createError("is a virtual dataset; import its source datasets, or copy it into this file");
         };
+    }
+
+    /** Converts versions 1 and 2 of a layout message to version 3, in which the class precedes the rank and only chunks have a rank. */
+    private static ByteBuffer upgradeLayout(ByteBuffer message) {
+        int version = message.get(message.position());
+        if (version != 1 && version != 2) {
+            return message;
+        }
+        ByteBuffer upgraded = ByteBuffer.allocate(message.remaining()).order(message.order());
+        byte rank = Hdf5Storage.skipBytes(message, 1).get();
+        byte layoutClass = message.get();
+        upgraded.put((byte) MIN_LAYOUT_VERSION).put(layoutClass);
+        if (layoutClass == CHUNKED) {
+            upgraded.put(rank);
+        }
+        return upgraded.put(Hdf5Storage.skipBytes(message, OLD_LAYOUT_RESERVED_BYTES))
+                .flip();
     }
 
     InvalidVectorFileException createError(String problem) {

@@ -4,6 +4,7 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class JsonLinesReader extends RecordReader {
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER, StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
+    private final InputFile input;
     private final JsonParser parser;
     private final ReadOptions options;
     private final Map<String, Object> fields = new LinkedHashMap<>();
@@ -40,7 +42,7 @@ final class JsonLinesReader extends RecordReader {
 
     private @Nullable String labelField;
 
-    /** The fields of row 0 if each further field would be a coordinate, and otherwise null. */
+    /** The fields of row 0 and the ignored ones if each further field would be a coordinate, and otherwise null. */
     private @Nullable Set<String> allowedFields;
 
     /** If the vector is by default the only list, its field and those that options name; otherwise null. */
@@ -59,8 +61,13 @@ final class JsonLinesReader extends RecordReader {
 
     private JsonLinesReader(InputFile input, ReadOptions options) throws IOException {
         super(input.getLocation());
+        this.input = input;
         this.options = options;
-        parser = FACTORY.createParser(ObjectReadContext.empty(), TextInput.openStream(input));
+        parser = openParser(input);
+    }
+
+    private static JsonParser openParser(InputFile input) throws IOException {
+        return FACTORY.createParser(ObjectReadContext.empty(), TextInput.openStream(input));
     }
 
     static RowReader open(InputFile input, ReadOptions options) throws IOException {
@@ -126,7 +133,7 @@ final class JsonLinesReader extends RecordReader {
         }
     }
 
-    private void decodeObject() throws InvalidVectorFileException {
+    private void decodeObject() throws IOException {
         fields.clear();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
@@ -163,8 +170,8 @@ final class JsonLinesReader extends RecordReader {
         }
     }
 
-    private void selectFields() throws InvalidVectorFileException {
-        List<String> names = List.copyOf(fields.keySet());
+    private void selectFields() throws IOException {
+        List<String> names = listFieldNames();
         ColumnSelection columns = ColumnSelection.selectColumns(
                 location, names, index -> isNumberList(Objects.requireNonNull(fields.get(names.get(index)))), options);
         setColumns(columns);
@@ -179,6 +186,29 @@ final class JsonLinesReader extends RecordReader {
         }
     }
 
+    /** Returns the fields of row 0, and the ignored ones that only later rows have. A misspelled name is in no row. */
+    private List<String> listFieldNames() throws IOException {
+        List<String> names = new ArrayList<>(fields.keySet());
+        List<String> missingNames = new ArrayList<>(options.ignoredColumns());
+        missingNames.removeIf(name -> ColumnSelection.indexOfName(names, name) >= 0);
+        if (missingNames.isEmpty()) {
+            return names;
+        }
+        try (JsonParser scanner = openParser(input)) {
+            while (!missingNames.isEmpty() && scanner.nextToken() != null) {
+                if (scanner.hasToken(JsonToken.PROPERTY_NAME)) {
+                    List<String> field = List.of(scanner.currentName());
+                    if (missingNames.removeIf(name -> ColumnSelection.indexOfName(field, name) == 0)) {
+                        names.addAll(field);
+                    }
+                    scanner.nextToken();
+                    scanner.skipChildren();
+                }
+            }
+        }
+        return names;
+    }
+
     /** Writers omit null fields, so a coordinate that row 0 lacks would otherwise be dropped from every row. */
     private void checkFieldNames() throws InvalidVectorFileException {
         if (allowedFields == null) {
@@ -186,8 +216,9 @@ final class JsonLinesReader extends RecordReader {
         }
         for (String name : fields.keySet()) {
             if (!allowedFields.contains(name)) {
-                throw createRowError("has the field " + DecimalNumbers.quoteText(name)
-                        + ", which row 0 lacks; list the coordinates with --vector-column");
+                throw createRowError(
+                        "has the field " + DecimalNumbers.quoteText(name)
+                                + ", which row 0 lacks; exclude it with --ignore-column, or list the coordinates with --vector-column");
             }
         }
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetColumn {
     private static final Page EMPTY_PAGE = new Page.IntPage(new int[0], null, null, 0, 0);
 
+    private final String name;
     private final ColumnSchema schema;
     private final int elementLevel;
     private final ParquetPages pages;
@@ -24,7 +25,8 @@ final class ParquetColumn {
     private int valueIndex;
 
     /** {@code elementLevel} is the definition level from which a list has an element, and 0 for a column of scalars. */
-    ParquetColumn(ColumnSchema schema, int elementLevel, ParquetPages pages) {
+    ParquetColumn(String name, ColumnSchema schema, int elementLevel, ParquetPages pages) {
+        this.name = name;
         this.schema = schema;
         this.elementLevel = elementLevel;
         this.pages = pages;
@@ -54,7 +56,7 @@ final class ParquetColumn {
     }
 
     String getName() {
-        return ParquetSchema.getName(schema);
+        return name;
     }
 
     /** Passes the next record's numbers to {@code consumer}, and returns false if one of them or their list is null. */

@@ -185,6 +185,7 @@ final class ParquetReader extends RecordReader {
     private ParquetColumn openColumn(RowGroup group, int index) throws IOException {
         ColumnChunk chunk = group.columns().get(index);
         return new ParquetColumn(
+                schema.getName(index),
                 schema.getColumn(index),
                 schema.getElementLevel(index),
                 new ParquetPages(input, decoder, schema.getColumn(index), chunk, getBufferBytes(chunk)));

@@ -6,9 +6,9 @@ import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.core.JsonToken;
@@ -18,11 +18,10 @@ import tools.jackson.core.json.JsonFactory;
 /** Selects the vector and the label among the leaf columns of a Parquet file, which are named by their full paths. */
 final class ParquetSchema {
     private static final JsonPointer INDEX_COLUMNS = JsonPointer.compile("/index_columns");
-    private static final Pattern LIST_SUFFIX = Pattern.compile("(\\.(list\\.\\w+|bag\\.\\w+|array))+$");
 
     private final String location;
     private final List<ColumnSchema> columns;
-    private final List<String> names;
+    private final List<String> names = new ArrayList<>();
     private final int[] elementLevels;
 
     /** The leaves of maps and of lists of records, whose values in one row are no sequence of axes. */
@@ -33,7 +32,7 @@ final class ParquetSchema {
     ParquetSchema(String location, FileSchema schema) {
         this.location = location;
         columns = schema.getColumns();
-        names = columns.stream().map(ParquetSchema::getName).toList();
+        schema.getRootNode().children().forEach(child -> addNames(child, child.name(), child.name()));
         elementLevels = new int[columns.size()];
         schema.getRootNode().children().forEach(this::classifyLeaves);
     }
@@ -47,11 +46,28 @@ final class ParquetSchema {
         return elementLevels[index];
     }
 
-    static String getName(ColumnSchema column) {
-        String path = column.fieldPath().toString();
-        return column.maxRepetitionLevel() == 0
-                ? path
-                : LIST_SUFFIX.matcher(path).replaceFirst("");
+    String getName(int index) {
+        return names.get(index);
+    }
+
+    /** Names the leaves below {@code node}. {@code name} is its {@code path} without the trailing levels that only encode lists. */
+    private void addNames(SchemaNode node, String path, String name) {
+        if (!(node instanceof SchemaNode.GroupNode group)) {
+            names.add(name);
+            return;
+        }
+        for (SchemaNode child : group.children()) {
+            String childPath = path + "." + child.name();
+            boolean isListLevel = group.children().size() == 1
+                    && (isRepeated(child, "list", "bag", "array")
+                            || (!name.equals(path) && isRepeated(group, "list", "bag")));
+            addNames(child, childPath, isListLevel ? name : childPath);
+        }
+    }
+
+    private static boolean isRepeated(SchemaNode node, String... allowedNames) {
+        return node.repetitionType() == RepetitionType.REPEATED
+                && List.of(allowedNames).contains(node.name());
     }
 
     ColumnSelection selectColumns(FileMetaData metadata, ReadOptions options) throws InvalidVectorFileException {

@@ -54,6 +54,20 @@ class JsonFieldsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"\"box\": [1.5, 2.5]", "\"x\": 1.5, \"y\": 2.5"})
+    void ignoresFieldThatRow0Lacks(String coordinates) throws IOException {
+        Path file = Files.write(
+                directory.resolve("a.jsonl"),
+                List.of("{" + coordinates + "}", "{" + coordinates + ", \"other\": [0.5]}"));
+
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of("OTHER"), null, null, null)))
+                .containsExactly(1.5f, 2.5f, 1.5f, 2.5f);
+        assertThatThrownBy(() ->
+                        SampleRows.readValues(file, new ReadOptions(List.of(), List.of("absent"), null, null, null)))
+                .hasMessageContaining("has no column 'absent'");
+    }
+
+    @ParameterizedTest
     @MethodSource("listUnreadableVectors")
     void unreadableListIsAmbiguous(String value) throws IOException {
         Path file = writeFile(value, value);

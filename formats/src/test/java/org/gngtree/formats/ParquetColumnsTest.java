@@ -12,7 +12,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The Parquet columns that are read are those that the options name, or the only ones that can be meant. */
 class ParquetColumnsTest {
     @ParameterizedTest
-    @CsvSource({"names, x Ridge.Width", "names, data.embedding", "names,", "repeated-name,", "map, x y"})
+    @CsvSource({
+        "names, x Ridge.Width",
+        "names, data.embedding",
+        "names,",
+        "repeated-name,",
+        "map, x y",
+        "list-names, f.array",
+        "list-names, f.bag.values",
+        "list-names, f.list.values",
+        "list-names, g.array"
+    })
     void readsColumnsByTheirFullPaths(String name, String columns) throws IOException {
         VectorFile file = openFile(name, columns, null);
         float[] values = new float[4];

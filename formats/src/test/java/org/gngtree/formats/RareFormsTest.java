@@ -32,6 +32,13 @@ class RareFormsTest {
         assertThatThrownBy(() -> readHdf5(matrix, null)).hasMessageContainingAll("distance=angular", "--normalize");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"layout-version-1.hdf5", "layout-version-2.hdf5"})
+    void readsOldHdf5LayoutMessages(String name) throws IOException {
+        assertThat(SampleRows.readValues(SampleRows.getResource(name), ReadOptions.DEFAULT))
+                .isEqualTo(SampleRows.readValues(SampleRows.getResource("bytes.npy"), ReadOptions.DEFAULT));
+    }
+
     @Test
     void findsTheDistanceAttributeAmongManyOthers() throws IOException {
         Path file = SampleRows.getResource("layouts-latest.hdf5");

@@ -64,6 +64,9 @@ class TextRowsTest {
                 Arguments.of("a 0.5,1.5,2.5\nb 3.5,4.5,5.5\n", "1", "two separators"),
                 Arguments.of("0.5 1.5 2.5\ta\n3.5 4.5 5.5\tb\n", "3", "two separators"),
                 Arguments.of("0.5 1.5 2.5,7\n3.5 4.5 5.5,8\n", "3", "two separators"),
+                Arguments.of("a 0.5,1.5,2.5\na 3.5,4.5,5.5\n", "1", "two separators"),
+                Arguments.of(joinRows(row -> "a 0.0,0.0," + row + ".5"), "1", "two separators"),
+                Arguments.of(joinRows(row -> "a 1.0," + row + ".5,2.5"), "1", "two separators"),
                 // Spaces do not show which field is missing
                 Arguments.of("x y key\n0.5 1.5 7\n 2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x y key\n0.5 1.5 7\n2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
@@ -76,6 +79,8 @@ class TextRowsTest {
                 Arguments.of("a b|-1855,436\n", "1", "two separators"),
                 // Two lines that can be the header
                 Arguments.of("width,height\nBreite,Hoehe\n1.5,2\n", null, "--vector-column"),
+                Arguments.of("x, y, z\n,,furlong\n0.5,1.5,2\n", null, "two lines that can be its header"),
+                Arguments.of("x,y,z,note\n,,mm,\n0.5,1.5,2,\n", null, "two lines that can be its header"),
                 Arguments.of("# Glass,Oslo\nA,B\n1.5,2\n", null, "--vector-column"),
                 Arguments.of("# x,y\nmm,kg\n1.5,2\n", null, "--vector-column"),
                 Arguments.of("v\r\r\n\"\"\r\r\n1.5\r\r\n", null, "has only empty fields"),
@@ -124,6 +129,11 @@ class TextRowsTest {
                 Arguments.of("x    y  note\n1.5  2  a\n3    4\n", "note"),
                 Arguments.of(",w,w\n,mean,std\nname,,\na,1.5,2\nb,3,4\n", "name"),
                 Arguments.of(",w,w\n,mean,std\nname,,\na,1.5,2\nb,3,4\n", "1"),
+                Arguments.of("w, x, y, z\n,,,mm\n1.5,2,3,4\n", null),
+                Arguments.of("Glass, Oslo, raw\n,x,y\n0,1.5,2\n1,3,4\n", null),
+                Arguments.of("Glass, Oslo, raw\n,x,y\n17,1.5,2\n4,3,4\n", null),
+                Arguments.of("cal 7.62,1.5,2\ncal 7.62,3,4\n", "1"),
+                Arguments.of("1.5,0.5 mg\n2,0.5 mg\n3,2.5 mg\n4,2.5 mg\n", "2"),
                 Arguments.of(",Draft\nFe%,Ni%\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\nwidth,width\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\n# checked\n1.5,2\n3,4\n", null),
@@ -148,6 +158,9 @@ class TextRowsTest {
                 "x,y\n[mm],[-]\n",
                 "x,y\n[1/s],[mm]\n",
                 "x,y\nmm,\n",
+                "x,y\n,mm\n",
+                "x, y\n,mm\n",
+                "# x,y\n,mm\n",
                 "x,y\n# exported by the lab\n",
                 "x,y\n# exported, checked\n",
                 "# x,y\n# all in mm\n",
@@ -190,6 +203,16 @@ class TextRowsTest {
         assertThat(SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames())
                 .hasSize(2)
                 .allMatch(text.lines().toList().get(1)::contains);
+    }
+
+    @Test
+    void listOfAllCoordinatesConfirmsThatTheLabelEndsWithANumber() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "cal 7.62,1.5,2\ncal 5.56,3,4\n");
+
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of("2", "3"), List.of(), "1", null, null)))
+                .containsExactly(1.5f, 2, 3, 4);
+        assertThatThrownBy(() -> SampleRows.readValues(file, new ReadOptions(List.of("2"), List.of(), "1", null, null)))
+                .hasMessageContaining("two separators");
     }
 
     @Test

@@ -186,6 +186,8 @@ class QueryFormIT extends DashboardFixture {
                 createRefusalTest("(1, 2), (3, 4)", "vector has several rows"),
                 createRefusalTest("1\t\t2\t3\t4", "vector has an empty cell"),
                 createRefusalTest("(0.50)\t1.25\t(2.00)\t0.10", "'(0.50)' may be negative"),
+                createRefusalTest("(5.0E-01)\t1.2E+00\t2.0E+00\t1.0E-01", "'(5.0E-01)' may be negative"),
+                createRefusalTest("1.\t(5.)\t2.\t3.", "'(5.)' may be negative"),
                 createRefusalTest("1,2,,3,4", "vector has no value at index 2"),
                 createRefusalTest("[[1, 2], [3, 4]]", "vector has several rows"),
                 createRefusalTest("[1, 2, ..., 3, 4]", "vector is abbreviated"));
