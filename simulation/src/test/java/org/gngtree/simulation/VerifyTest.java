@@ -14,6 +14,7 @@ import org.gngtree.simulation.runtime.SimulatedFile;
 import org.gngtree.simulation.workload.DatasetClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What verification reports about damaged, moving and unreachable files. */
@@ -21,15 +22,16 @@ class VerifyTest {
     private final ScriptedCluster scripted = new ScriptedCluster();
 
     /** Verification takes the rows from the input chunks where it cannot read a row file. */
-    @ParameterizedTest(name = "row files are deleted: {0}")
-    @ValueSource(booleans = {false, true})
-    void versionWithoutIntactRowFilesIsValid(boolean deletesFiles) {
+    @ParameterizedTest(name = "row files are deleted: {0}; after preloading: {1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void versionWithoutIntactRowFilesIsValid(boolean deletesFiles, boolean awaitsPreloading) {
         DatasetClient datasets = new DatasetClient(scripted.cluster, scripted.dataset);
         scripted.runScenario(() -> {
             scripted.importer.appendRows(1000);
             scripted.builds.awaitBuild(scripted.builds.submitBuildWithRowFiles(scripted.dataset));
-            // The preloader would notice a deleted file first, after which it is merely absent.
-            scripted.client.sleep(Duration.ofSeconds(30));
+            if (awaitsPreloading) {
+                scripted.client.sleep(Duration.ofSeconds(30));
+            }
             List<String> rowFileNames = new ArrayList<>();
             for (SimulatedNode node : scripted.cluster.getNodes()) {
                 SimulatedDisk disk = node.getMachine().getDisk();
@@ -51,7 +53,11 @@ class VerifyTest {
                     .orElseThrow();
             assertThat(report.problems()).isEmpty();
             assertThat(report.damagedReplicas()).isEmpty();
-            assertThat(report.damagedCacheFiles()).hasSameSizeAs(rowFileNames);
+            assertThat(report.valid()).isTrue();
+            // A deleted file that the preloader has noticed is merely absent.
+            if (awaitsPreloading || !deletesFiles) {
+                assertThat(report.damagedCacheFiles()).hasSameSizeAs(rowFileNames);
+            }
         });
     }
 

@@ -42,22 +42,20 @@ class WorkerLossTest {
             cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
 
             // The calls for one pair depend on which shards it has built, so each worker is lost once.
-            int callCount = 0;
+            int[] callCounts = new int[PAIR_COUNT];
             for (int index = 0; index < PAIR_COUNT; index++) {
                 List<String> pair = listPair(index);
-                if (index != LOST_PAIR_INDEX) {
-                    pair.forEach(name ->
-                            cluster.getNode(name).getMachine().getProcess().pauseProcess());
-                    callCount += countRowCalls(index);
-                    pair.forEach(name ->
-                            cluster.getNode(name).getMachine().getProcess().resumeProcess());
-                }
+                pair.forEach(
+                        name -> cluster.getNode(name).getMachine().getProcess().pauseProcess());
+                callCounts[index] = countRowCalls(index);
+                pair.forEach(
+                        name -> cluster.getNode(name).getMachine().getProcess().resumeProcess());
             }
+            assertThat(IntStream.of(callCounts).sum()).isLessThanOrEqualTo(6 * QUERIES_PER_PAIR * PAIR_COUNT);
+
             cutPower();
             sendQueries(QueryPlan.FanOut.DIRECT, 0, QUERY_COUNT);
-            callCount += countRowCalls(LOST_PAIR_INDEX);
-
-            assertThat(callCount).isLessThanOrEqualTo(6 * QUERIES_PER_PAIR * PAIR_COUNT);
+            assertThat(countRowCalls(LOST_PAIR_INDEX)).isLessThanOrEqualTo(callCounts[LOST_PAIR_INDEX]);
             sendQueries(QueryPlan.FanOut.RELAY, 0, QUERY_COUNT);
         });
     }

@@ -66,22 +66,18 @@ class SlowClientTest {
     @Test
     void stalledUploaderIsDisconnectedOnceAnotherUploadIsRefused() throws Exception {
         try (var fixture = new ApiFixture(null, new ApiLimits(1, 1, 1, 1, SHORT_LAG));
-                var _ = sendHeaders(fixture, UPLOAD + " HTTP/1.1", ImportSession.MAX_CHUNK_BYTES)) {
+                Socket socket = sendHeaders(
+                        fixture, UPLOAD + " HTTP/1.1\r\nExpect: 100-continue", ImportSession.MAX_CHUNK_BYTES)) {
+            // The lag starts at the server's first read, which sends the interim response.
+            assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
             waitUntil(() -> sumReservedBytes(fixture) == ImportSession.MAX_CHUNK_BYTES);
             Thread.sleep(SHORT_LAG.multipliedBy(2));
             assertThat(fixture.sendRequest(QUERY, "").statusCode()).isEqualTo(200);
 
             assertProblem(fixture.sendRequest(UPLOAD, "1234"), ErrorCode.OVERLOADED, "concurrent chunk uploads");
 
-            // The lag starts at the server's first read, which may be late, so a later refusal may disconnect.
-            long deadlineNanoTime =
-                    System.nanoTime() + SHORT_LAG.multipliedBy(25).toNanos();
-            while (fixture.sendRequest(UPLOAD, "1234").statusCode() != 204) {
-                assertThat(deadlineNanoTime - System.nanoTime())
-                        .as("the time left for the disconnection")
-                        .isPositive();
-            }
             waitUntil(() -> sumReservedBytes(fixture) == 0);
+            assertThat(fixture.sendRequest(UPLOAD, "1234").statusCode()).isEqualTo(204);
         }
     }
 

@@ -18,8 +18,9 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 
 /**
- * Watches the committed log for the builds that a schedule queues, and checks that each due time has at most one. A build
- * that preceded its due time on the true clock does not count if it has failed, or lacks a later change of the rows.
+ * Watches the committed log for the builds that a schedule queues, and checks that each due time has at most one, and none
+ * before a node's clock has reached it. A build that preceded its due time on the true clock does not count if it has
+ * failed, or lacks a later change of the rows.
  */
 public final class ScheduleMonitor implements ClusterListener {
     private final SimulatedCluster cluster;
@@ -53,6 +54,12 @@ public final class ScheduleMonitor implements ClusterListener {
                 && command instanceof ScheduleCommands.AdvanceSchedule advance
                 && advance.dataset().equals(dataset.getName())) {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
+            cluster.getTrace()
+                    .require(
+                            cluster.getNodes().stream()
+                                    .anyMatch(node -> node.getMachine().getMaxEpochMillis() >= dueTime.toEpochMilli()),
+                            "schedule-once",
+                            () -> advance + " precedes its due time on every node's clock");
             cluster.getTrace()
                     .require(
                             !dueTimes.contains(dueTime)
