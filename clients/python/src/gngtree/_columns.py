@@ -79,5 +79,7 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
 def _index_unique_words(keys: list[str]) -> dict[str, int]:
     """Returns the index of the key that contains a word, for each word that only one of `keys` contains."""
     word_sets = [set(_WORD.findall(key)) for key in keys]
+    # In sepal.length, only the combination of the words identifies the column.
+    word_sets = [words | {" ".join(sorted(words))} if words else words for words in word_sets]
     counts = Counter(word for words in word_sets for word in words)
     return {word: index for index, words in enumerate(word_sets) for word in words if counts[word] == 1}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -65,11 +66,15 @@ public enum ColumnOrder {
     private static Map<String, Integer> indexUniqueWords(List<String> keys) {
         Map<String, Integer> indexes = new HashMap<>();
         for (int index = 0; index < keys.size(); index++) {
-            for (String word : WORD.matcher(keys.get(index))
+            Set<String> words = new TreeSet<>(WORD.matcher(keys.get(index))
                     .results()
                     .map(MatchResult::group)
-                    .distinct()
-                    .toList()) {
+                    .toList());
+            // In sepal.length, only the combination of the words identifies the column.
+            if (words.size() > 1) {
+                words.add(String.join(" ", words));
+            }
+            for (String word : words) {
                 indexes.merge(word, index, (_, _) -> -1);
             }
         }

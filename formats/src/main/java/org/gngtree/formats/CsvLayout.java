@@ -102,6 +102,7 @@ record CsvLayout(
             SeparatorCheck.checkRows(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         }
+        NumericHeaderCheck.checkRowBelowNames(location, names, rows, columns.vectorIndexes());
         if (headerIndex < 0 && options.hasHeader() == null) {
             NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
         } else if ((Boolean.TRUE.equals(options.hasHeader()) || CsvHeader.isColumnNumbering(firstRow))

@@ -62,9 +62,7 @@ record HeaderLevels(List<String> names) {
         }
         return indexColumnCount == 0
                 ? lines.stream().noneMatch(CsvHeader::hasDistinctNames)
-                : lines.stream()
-                        .flatMap(line -> line.stream().limit(indexColumnCount))
-                        .allMatch(String::isEmpty);
+                : lines.getFirst().stream().limit(indexColumnCount).allMatch(String::isEmpty);
     }
 
     /** Lets the options select a column by its number, as in a file without a header. Returns nothing if they have another name. */

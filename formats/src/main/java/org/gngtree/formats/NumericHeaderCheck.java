@@ -3,6 +3,7 @@ package org.gngtree.formats;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +43,46 @@ final class NumericHeaderCheck {
                     0,
                     "is sorted and unlike the other rows, so either it or the text above it can be the header; remove the title or, if the text is the header, name its columns with --vector-column");
         }
+    }
+
+    /** Checks a file whose header repeats its {@code names}, so that the first row can be the level that tells them apart. */
+    static void checkRowBelowNames(String location, List<String> names, List<List<String>> rows, int[] vectorIndexes)
+            throws InvalidVectorFileException {
+        List<List<Integer>> groups =
+                Arrays.stream(vectorIndexes).boxed().collect(Collectors.groupingBy(names::get)).values().stream()
+                        .filter(group -> group.size() > 1)
+                        .toList();
+        if (groups.isEmpty() || rows.size() < 2) {
+            return;
+        }
+        if ((hasEqualGroups(rows.getFirst(), groups) && !hasEqualGroups(rows.get(1), groups))
+                || (rows.size() >= MIN_ROW_COUNT
+                        && groups.stream()
+                                .allMatch(group -> startsWithHeader(
+                                        rows,
+                                        group.stream()
+                                                .mapToInt(Integer::intValue)
+                                                .toArray())))) {
+            throw new InvalidVectorFileException(
+                    location,
+                    0,
+                    "is unlike the other rows and follows repeated names, so it can be a second level of the header; write one header line with distinct names");
+        }
+    }
+
+    /** Returns whether several {@code groups} of columns all hold the same sequence of distinct fields. */
+    private static boolean hasEqualGroups(List<String> fields, List<List<Integer>> groups) {
+        List<List<String>> sequences = groups.stream()
+                .map(group -> group.stream()
+                        .filter(index -> index < fields.size())
+                        .map(fields::get)
+                        .distinct()
+                        .toList())
+                .distinct()
+                .toList();
+        return groups.size() > 1
+                && sequences.size() == 1
+                && sequences.getFirst().size() == groups.getFirst().size();
     }
 
     private static boolean startsWithHeader(List<List<String>> rows, int[] vectorIndexes) {

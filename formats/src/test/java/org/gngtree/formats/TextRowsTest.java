@@ -89,6 +89,8 @@ class TextRowsTest {
                 Arguments.of(FIXED_ROWS + "0.125,0.3", null, "row 30 appears to be truncated"),
                 Arguments.of(joinRows(row -> "0.5,1.5,a") + "0.5,1", "3", "row 30 appears to be truncated"),
                 // Headers of numbers
+                Arguments.of("w,w,h,h\n0.25,0.5,0.25,0.5\n0.1,0.7,0.3,0.4\n", null, "second level"),
+                Arguments.of("w,w\n400,500\n" + FIXED_ROWS, null, "second level"),
                 Arguments.of("450,550,650\n" + joinRows(row -> "0.5," + row + ".25,1.5"), null, "--header=true"),
                 Arguments.of("1,2,3\n" + joinRows(row -> row + ".5," + row + ".25,1.5"), null, "--header=true"),
                 Arguments.of("name,450.5,451.0,451.5\n" + joinRows(row -> "a,0.5,0.25,1.5"), "1", "--header=true"));
@@ -134,6 +136,7 @@ class TextRowsTest {
                 Arguments.of("Glass, Oslo, raw\n,x,y\n17,1.5,2\n4,3,4\n", null),
                 Arguments.of("cal 7.62,1.5,2\ncal 7.62,3,4\n", "1"),
                 Arguments.of("1.5,0.5 mg\n2,0.5 mg\n3,2.5 mg\n4,2.5 mg\n", "2"),
+                Arguments.of(",w,w\nmethod,p,q\nname,,\na,1.5,2\nb,3,4\n", "1"),
                 Arguments.of(",Draft\nFe%,Ni%\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\nwidth,width\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\n# checked\n1.5,2\n3,4\n", null),
@@ -316,6 +319,15 @@ class TextRowsTest {
         assertThat(String.join(
                         " ", SampleRows.openFile(file, ReadOptions.DEFAULT).getColumnNames()))
                 .isEqualTo(expectedNames);
+    }
+
+    @Test
+    void refusesCompoundNamesInAnotherOrder() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "h_mean,h_std,w_mean,w_std\n3.5,4.5,1.5,2.5\n");
+        List<String> axisNames = List.of("w.mean", "w.std", "h.mean", "h.std");
+
+        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT.withColumnOrder(axisNames)))
+                .hasMessageContaining("the dataset's order");
     }
 
     @Test

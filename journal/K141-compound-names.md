@@ -1,0 +1,13 @@
+# K141: permuted compound names were read by position
+
+**Found by** an independent model tester (inputs).
+
+**Symptom.** `petal_length` was stored in the axis `Sepal.Length`.
+
+**Cause.** Only words that occur in a single column were compared.
+
+**Fix.** `ColumnOrder` and the Python client also compare the set of words in each name.
+
+**Cost and limits.** Such files need `--vector-column`. Not fixed: if the last header level is distinct, `--label-column` can record the first level, such as `w,w,h`, as the names.
+
+**Test.** `TextRowsTest.refusesCompoundNamesInAnotherOrder` and `test_compound_names.py`.
