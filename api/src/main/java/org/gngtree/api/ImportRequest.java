@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the names of the axes. Names that the dataset has recorded in another order are refused.
  * @param normalized whether the client scales every row to length 1. All imports of a dataset must agree.
  * @param resumable if false, the cluster aborts the import after {@link #IDLE_TIMEOUT}; the default is true
- * @param lastRenamedFileId held files up to this id may have a name in {@code fingerprints}, because the client has
- *     found that they were renamed since
  */
 public record ImportRequest(
         int dimension,
@@ -27,8 +25,7 @@ public record ImportRequest(
         @Nullable Boolean allowDuplicates,
         @Nullable List<String> columnNames,
         @Nullable Boolean normalized,
-        @Nullable Boolean resumable,
-        @Nullable Long lastRenamedFileId) {
+        @Nullable Boolean resumable) {
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
     public static final int MAX_JSON_BYTES = 32 << 20;
@@ -54,40 +51,6 @@ public record ImportRequest(
         this(dimension, expectedRowCount, labelled, fingerprints, allowDuplicates, null, null, null);
     }
 
-    public ImportRequest(
-            int dimension,
-            long expectedRowCount,
-            @Nullable Boolean labelled,
-            @Nullable Map<String, String> fingerprints,
-            @Nullable Boolean allowDuplicates,
-            @Nullable List<String> columnNames,
-            @Nullable Boolean normalized,
-            @Nullable Boolean resumable) {
-        this(
-                dimension,
-                expectedRowCount,
-                labelled,
-                fingerprints,
-                allowDuplicates,
-                columnNames,
-                normalized,
-                resumable,
-                null);
-    }
-
-    public ImportRequest withLastRenamedFileId(@Nullable Long fileId) {
-        return new ImportRequest(
-                dimension,
-                expectedRowCount,
-                labelled,
-                fingerprints,
-                allowDuplicates,
-                columnNames,
-                normalized,
-                resumable,
-                fileId);
-    }
-
     public ImportRequest withSchema(List<String> newColumnNames, boolean isNormalized) {
         return new ImportRequest(
                 dimension,
@@ -97,8 +60,7 @@ public record ImportRequest(
                 allowDuplicates,
                 newColumnNames,
                 isNormalized,
-                resumable,
-                lastRenamedFileId);
+                resumable);
     }
 
     public ImportRequest withResumable(boolean isResumable) {
@@ -110,7 +72,6 @@ public record ImportRequest(
                 allowDuplicates,
                 columnNames,
                 normalized,
-                isResumable,
-                lastRenamedFileId);
+                isResumable);
     }
 }

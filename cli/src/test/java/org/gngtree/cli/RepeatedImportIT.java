@@ -250,21 +250,31 @@ class RepeatedImportIT {
         assertRowCount(importNewFiles(), 2);
     }
 
+    /** The rows are sorted, rounded or converted to another unit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1.54,2.54\n3.54,4.54\n", "3.5,4.5\n1.5,2.5\n", "35.4,45.4\n15.4,25.4\n"})
+    void editedFileIsRefusedBesideItsBackup(String editedText) throws IOException {
+        Path file = writeFile("1.csv", "3.54,4.54\n1.54,2.54\n");
+        assertRowCount(importNewFiles(), 2);
+        Files.copy(file, directory.resolve("1 - Copy.csv"));
+
+        writeFile("1.csv", editedText);
+
+        importNewFiles().assertFailure("same path", "--id 1");
+    }
+
     @Test
-    void newFileAtThePathOfARenamedOneIsAppended() throws IOException {
+    void newFileAtThePathOfARenamedOneIsRefusedUntilItIsImported() throws IOException {
         Path current = writeFile("current.csv", formatRows(0, 10));
         assertRowCount(importNewFiles(), 10);
         Files.move(current, directory.resolve("1.csv"));
 
         writeFile("current.csv", formatRows(10, 20));
 
-        assertRowCount(importNewFiles(), 20);
-        Files.delete(directory.resolve("1.csv"));
-        Files.move(current, directory.resolve("2.csv"));
-        writeFile("current.csv", formatRows(20, 30));
+        importNewFiles().assertFailure("same path", "--id 1", "without --skip-imported");
+        assertRowCount(runImport(current), 20);
+        writeFile("2.csv", formatRows(20, 30));
         assertRowCount(importNewFiles(), 30);
-        writeFile("current.csv", formatRows(30, 40));
-        importNewFiles().assertFailure("same path", "--id 3");
     }
 
     @Test
@@ -452,6 +462,11 @@ class RepeatedImportIT {
 
             assertThat(client.getRow(dataset, 1).vector()).containsExactly(3.5f, 4.5f);
             assertThat(client.getRow(dataset, 2).vector()).containsExactly(5.5f, 6.5f);
+
+            Path converted = writeFile("2.tsv", "width\theight\n4.5\t3.5\n");
+            assertRowCount(runImport(converted, "--skip-imported"), 3);
+            assertRowCount(runImport(converted, writeFile("4.csv", "width,height\n8.5,7.5\n"), "--skip-imported"), 4);
+            assertThat(client.getRow(dataset, 3).vector()).containsExactly(7.5f, 8.5f);
         }
     }
 

@@ -2,7 +2,6 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,6 @@ import java.util.stream.Stream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.storage.InputFile;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a file that {@code --skip-imported} can neither skip nor append, because the dataset holds another version of
@@ -72,26 +70,8 @@ final class ChangedFileCheck {
         if (sameContent != null) {
             throw createError(file.input(), sameContent, SAME_BYTES);
         }
-        // If the command has the latest version under another name, that was renamed, as in log rotation.
-        if (findLatestVersion(file).filter(isInCommand).isEmpty()) {
-            checkNoneIsPresent(file.input(), listVersions(file.input()));
-        }
-    }
-
-    /** Returns the highest id of a held file at the path of one of {@code files}, which have passed {@link #checkIdentity}. */
-    @Nullable
-    Long findLastRenamedFileId(List<VectorFile> files) {
-        return files.stream()
-                .flatMap(file -> findLatestVersion(file).stream())
-                .map(FileIdentity::id)
-                .max(Comparator.naturalOrder())
-                .orElse(null);
-    }
-
-    private Optional<FileIdentity> findLatestVersion(VectorFile file) {
-        return listVersions(file.input()).stream()
-                .filter(version -> !version.removed())
-                .max(Comparator.comparingLong(FileIdentity::id));
+        // A renamed copy of the held file is no exemption: log rotation and an edit with a backup look the same.
+        checkNoneIsPresent(file.input(), listVersions(file.input()));
     }
 
     /** Refuses a file whose header was corrected, or was not recognized by the release that imported it. */

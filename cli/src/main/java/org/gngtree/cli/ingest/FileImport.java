@@ -91,12 +91,21 @@ public final class FileImport {
         if (!settings.skipsImported()) {
             checkFileCount(inputs.size());
             // Inspection comes first, because it refuses most invalid files after a few bytes.
-            VectorFiles files = concatenateFiles(inputs, VectorFiles.inspectFiles(inputs, options), existing);
-            return appendFiles(files, new FileFingerprints(client, settings, inputs), null);
+            List<VectorFile> files = VectorFiles.inspectFiles(inputs, options);
+            Optional<ReadOptions> reordered = findUnrecordedOrder(files, existing);
+            if (reordered.isPresent()) {
+                files = VectorFiles.inspectFiles(inputs, reordered.get());
+            }
+            return appendFiles(
+                    concatenateFiles(inputs, files, existing), new FileFingerprints(client, settings, inputs));
         }
         FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs);
         List<FileIdentity> identities = listIdentities(existing);
         FileSelection selection = new FileSelection(settings.dataset(), inputs, options, fingerprints, identities);
+        Optional<ReadOptions> reordered = findUnrecordedOrder(selection.getNewFiles(), existing);
+        if (reordered.isPresent()) {
+            selection = new FileSelection(settings.dataset(), inputs, reordered.get(), fingerprints, identities);
+        }
         checkFileCount(selection.getNewFiles().size());
         ChangedFileCheck changeCheck =
                 new ChangedFileCheck(settings.dataset(), identities, fingerprints, selection::hasContents);
@@ -110,7 +119,7 @@ public final class FileImport {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
             checkNewFiles(
                     files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing.isPresent());
-            result = appendFiles(files, fingerprints, changeCheck.findLastRenamedFileId(files.getFiles()));
+            result = appendFiles(files, fingerprints);
         }
         selection.getMessages().forEach(console::printMessage);
         return result;
@@ -152,8 +161,7 @@ public final class FileImport {
         if (newFiles.isEmpty()) {
             throw new IOException(inputs.getFirst().getLocation() + ": has no rows");
         }
-        VectorFiles files = VectorFiles.concatenateFiles(
-                existing.isPresent() ? matchUnrecordedNames(newFiles, existing.get()) : newFiles);
+        VectorFiles files = VectorFiles.concatenateFiles(newFiles);
         if (existing.isPresent() && existing.get().dimension() != files.getDimension()) {
             // The cluster refuses another dimension too, but cannot name the file.
             throw new InvalidVectorFileException(
@@ -168,21 +176,21 @@ public final class FileImport {
         return files;
     }
 
-    /** Returns {@code files}, with their columns in the order of the dataset's first file if only that relates them to the axes. */
-    private List<VectorFile> matchUnrecordedNames(List<VectorFile> files, DatasetStatus dataset) throws IOException {
-        if (dataset.rowCount() == 0 || !UnrecordedNames.hasUnrelatedNames(files, dataset.columnNames())) {
-            return files;
+    /** Returns options with the column order of the dataset's first file, if only that relates {@code files} to the axes. */
+    private Optional<ReadOptions> findUnrecordedOrder(List<VectorFile> files, Optional<DatasetStatus> existing)
+            throws IOException {
+        if (existing.filter(dataset ->
+                        dataset.rowCount() > 0 && UnrecordedNames.hasUnrelatedNames(files, dataset.columnNames()))
+                .isEmpty()) {
+            return Optional.empty();
         }
         Optional<List<String>> names = client.listFileIdentities(settings.dataset()).stream()
                 .findFirst()
                 .flatMap(firstFile -> UnrecordedNames.findNames(firstFile, files, settings));
-        if (names.isPresent()) {
-            return VectorFiles.inspectFiles(
-                    files.stream().map(VectorFile::input).toList(),
-                    settings.readOptions().withColumnOrder(names.get()));
+        if (names.isEmpty()) {
+            VectorFiles.checkPositions(files);
         }
-        VectorFiles.checkPositions(files);
-        return files;
+        return names.map(settings.readOptions()::withColumnOrder);
     }
 
     /**
@@ -216,8 +224,7 @@ public final class FileImport {
         return fingerprints;
     }
 
-    private ImportRequest createRequest(
-            VectorFiles files, Map<String, String> fingerprints, @Nullable Long lastRenamedFileId) {
+    private ImportRequest createRequest(VectorFiles files, Map<String, String> fingerprints) {
         return new ImportRequest(
                         files.getDimension(),
                         files.getRowCount(),
@@ -226,18 +233,16 @@ public final class FileImport {
                         !settings.skipsImported())
                 .withSchema(
                         files.getColumnNames(),
-                        Boolean.TRUE.equals(settings.readOptions().normalizes()))
-                .withLastRenamedFileId(lastRenamedFileId);
+                        Boolean.TRUE.equals(settings.readOptions().normalizes()));
     }
 
-    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints, @Nullable Long lastRenamedFileId)
-            throws IOException {
+    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
         // A link may have another target later or on another machine, so the dataset records targets and the key has
         // none.
         Map<String, String> fingerprints = nameFingerprints(files, fileFingerprints, InputFile::getRealLocation);
-        ImportRequest request = createRequest(files, fingerprints, lastRenamedFileId);
-        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(createRequest(
-                files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation), lastRenamedFileId)));
+        ImportRequest request = createRequest(files, fingerprints);
+        String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(
+                createRequest(files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation))));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
             String key = keyPrefix + "-" + attempt;

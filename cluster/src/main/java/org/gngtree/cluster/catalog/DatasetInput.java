@@ -107,7 +107,7 @@ public record DatasetInput(
                         "another import has meanwhile added " + file.name() + " to dataset '" + source.dataset()
                                 + "'; repeat the import without that file");
             }
-            if (checksFileNames && source.files().replacesFile(file)) {
+            if (checksFileNames && source.files().fingerprints().containsKey(file.name())) {
                 throw new ApiException(
                         ErrorCode.CONFLICT,
                         "dataset '" + source.dataset() + "' holds " + file.name()

@@ -1,6 +1,5 @@
 package org.gngtree.cluster.catalog;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -120,28 +119,9 @@ public record Import(
             int rowCount,
             @Nullable String fileName) {}
 
-    /**
-     * The fingerprints of the files by name, and whether the dataset may hold such a file already.
-     *
-     * @param lastRenamedFileId as in {@link org.gngtree.api.ImportRequest}; null up to catalog format 4
-     */
-    public record SourceFiles(
-            SortedMap<String, String> fingerprints,
-            boolean allowsDuplicates,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long lastRenamedFileId) {
+    /** The fingerprints of the files by name, and whether the dataset may hold such a file already. */
+    public record SourceFiles(SortedMap<String, String> fingerprints, boolean allowsDuplicates) {
         public static final SourceFiles NONE = new SourceFiles(TreePMap.empty(), false);
-
-        public SourceFiles(SortedMap<String, String> fingerprints, boolean allowsDuplicates) {
-            this(fingerprints, allowsDuplicates, null);
-        }
-
-        /** Returns whether one of these files replaces the held {@code file} at its path. */
-        boolean replacesFile(InputFile file) {
-            return fingerprints.containsKey(file.name())
-                    && (lastRenamedFileId == null || file.id() > lastRenamedFileId);
-        }
     }
 
     /** The life cycle of an import. */

@@ -80,8 +80,7 @@ public final class ImportService {
                         command.files().allowsDuplicates(),
                         schema.columnNames(),
                         schema.normalized(),
-                        command.options().resumable(),
-                        Objects.requireNonNullElse(request.lastRenamedFileId(), 0L)),
+                        command.options().resumable()),
                 command);
         // A key of catalog format 4 or older has no digest of these parameters.
         if (opened.state() == Import.State.OPEN && !opened.options().schema().equals(schema)) {
@@ -246,9 +245,6 @@ public final class ImportService {
                     1,
                     MAX_FINGERPRINT_LENGTH);
         });
-        return new Import.SourceFiles(
-                new TreeMap<>(fingerprints),
-                Boolean.TRUE.equals(request.allowDuplicates()),
-                request.lastRenamedFileId());
+        return new Import.SourceFiles(new TreeMap<>(fingerprints), Boolean.TRUE.equals(request.allowDuplicates()));
     }
 }

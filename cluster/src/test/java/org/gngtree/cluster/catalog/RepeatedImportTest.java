@@ -106,19 +106,6 @@ class RepeatedImportTest {
         assertThat(fixture.getCatalog().describeDataset("d").rowCount()).isEqualTo(10);
     }
 
-    @Test
-    void commitExemptsOnlyRenamedFilesFromTheCheckOfNames() {
-        commitImport(storeFile(false));
-        long first = storeFile(new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", "f2")), false, 1L), RowSchema.NONE);
-        long second =
-                storeFile(new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", "f3")), false, 1L), RowSchema.NONE);
-        fixture.checkSnapshot();
-
-        commitImport(first);
-
-        assertThatThrownBy(() -> commitImport(second)).hasMessageContaining("remove file 2 first");
-    }
-
     private long storeFile(boolean allowsDuplicates) {
         return storeFile(allowsDuplicates, RowSchema.NONE);
     }
@@ -128,10 +115,8 @@ class RepeatedImportTest {
     }
 
     private long storeFile(String fingerprint, boolean allowsDuplicates, RowSchema schema) {
-        return storeFile(new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates), schema);
-    }
-
-    private long storeFile(Import.SourceFiles files, RowSchema schema) {
+        Import.SourceFiles files =
+                new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates);
         long importId = fixture.applyCommand(new ImportCommands.BeginImport(
                 fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
