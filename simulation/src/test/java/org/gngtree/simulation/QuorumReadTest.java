@@ -64,6 +64,20 @@ class QuorumReadTest {
         });
     }
 
+    @Test
+    void coordinatorThatCannotOpenItsLogCountsAsMissing() {
+        scripted.runUnchecked(() -> {
+            buildFirstVersion();
+            cutPower();
+            cluster.getLogGroup().blockStart(coordinators.getFirst().getName());
+
+            startNodesExcept(List.of());
+
+            assertThat(scripted.queries.sendQuery(workers.getFirst(), QUERY, false, 1))
+                    .isEmpty();
+        });
+    }
+
     /** The configuration still lists five coordinators. */
     @Test
     void majorityIsThatOfTheVoters() {

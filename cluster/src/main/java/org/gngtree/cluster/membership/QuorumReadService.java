@@ -37,8 +37,6 @@ public final class QuorumReadService {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumReadService.class);
     private static final RpcMethod<Boolean, LogSummary> SUMMARIZE_LOG = RpcMethod.define(
             "catalog.log-summary", RpcMethod.Purpose.CONTROL, Duration.ofMinutes(2), Boolean.class, LogSummary.class);
-    private static final RpcMethod<Boolean, String> GET_NAME = RpcMethod.define(
-            "coordinator.name", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(10), Boolean.class, String.class);
     private static final RpcMethod<AppliedRevision, Boolean> SAVE_POSITION = RpcMethod.define(
             "catalog.save-position",
             RpcMethod.Purpose.CONTROL,
@@ -63,7 +61,6 @@ public final class QuorumReadService {
     }
 
     void start() {
-        node.rpc().registerHandler(GET_NAME, _ -> node.getName());
         node.rpc().registerHandler(SUMMARIZE_LOG, _ -> LogSummary.fromReplay(replayer.summarizeLog()));
         node.rpc().registerHandler(SAVE_POSITION, committed -> {
             require(
@@ -100,11 +97,8 @@ public final class QuorumReadService {
     private void checkNoLeaderIsExpected() {
         require(!node.catalogClient().hasLeaderContact(MAX_LEADER_DELAY), "a leader is available");
         List<String> voters = log.listVoters();
-        Collection<String> runningNames = callEach(
-                        node.settings().coordinatorAddresses(),
-                        address -> node.rpc().callAddress(address, GET_NAME, true))
-                .values();
-        long runningCount = voters.stream().filter(runningNames::contains).count();
+        long runningCount =
+                voters.stream().filter(name -> !log.isUnresponsive(name)).count();
         require(
                 runningCount < voters.size() && runningCount <= voters.size() / 2 + 1,
                 runningCount + " of " + voters.size() + " coordinators are running");

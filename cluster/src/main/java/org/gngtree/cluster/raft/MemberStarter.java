@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.server.RaftServer;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
         }
         long reportNanos = System.nanoTime();
         do {
-            PollResult poll = fenceMissingVoters(claimName(poller.pollMembers(0)));
+            PollResult poll = fenceMissingVoters(claimName(poller.pollMembers()), stopSignal);
             if (poll.isSufficient()) {
                 return poll;
             }
@@ -79,11 +80,11 @@ final class MemberStarter implements PeerPoller.LocalMember {
      * Polls for a started member, which announces its addresses and detects reconnected peers. If the entry at the vote
      * floor was lost before its commit, the floor is determined again, by the same procedure as at the start.
      */
-    void repeatPoll(MessageGate gate) throws IOException {
-        PollResult poll = poller.pollMembers(0);
+    void repeatPoll(MessageGate gate, CountDownLatch stopSignal) throws IOException {
+        PollResult poll = poller.pollMembers();
         adjustElectionTimeout(Objects.requireNonNull(member).getDivision());
         if (gate.isBelowVoteFloor(poll.getBestState().position())) {
-            poll = fenceMissingVoters(poll);
+            poll = fenceMissingVoters(poll, stopSignal);
             if (poll.isSufficient()) {
                 gate.lowerVoteFloor(poll.getBestState().position());
             }
@@ -92,8 +93,10 @@ final class MemberStarter implements PeerPoller.LocalMember {
 
     /** Returns once a majority of the voters has stored this member's claims, so that every later leader has them. */
     void publishClaims() {
-        PollResult poll = poller.pollMembers(0);
-        if (2 * poll.getMissingNames().size() >= poll.getVoters().size()) {
+        Predicate<PollResult> hasMajority = result ->
+                2 * result.getMissingNames().size() < result.getVoters().size();
+        PollResult poll = poller.pollMembers(0, hasMajority);
+        if (!hasMajority.test(poll)) {
             throw new UncheckedIOException(new IOException("the voters " + poll.getMissingNames() + " did not reply"));
         }
     }
@@ -116,15 +119,16 @@ final class MemberStarter implements PeerPoller.LocalMember {
             return poll;
         }
         generations.claimName();
-        return poller.pollMembers(0);
+        return poller.pollMembers();
     }
 
-    private PollResult fenceMissingVoters(PollResult poll) throws IOException {
+    /** Waits for slow replies, because a retry needs a higher term, which takes as long to store and ends another election. */
+    private PollResult fenceMissingVoters(PollResult poll, CountDownLatch stopSignal) throws IOException {
         if (!poll.isSufficient() || poll.getFenceTerm() == 0) {
             return poll;
         }
         raiseTerm(poll.getFenceTerm());
-        return poller.pollMembers(poll.getFenceTerm());
+        return poller.pollMembers(poll.getFenceTerm(), result -> result.isSufficient() || stopSignal.getCount() == 0);
     }
 
     synchronized RatisMember startMember(PollResult poll, ReplicatedLog.StateMachine stateMachine) throws IOException {

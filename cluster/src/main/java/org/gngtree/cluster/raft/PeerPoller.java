@@ -11,6 +11,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.gngtree.cluster.raft.RatisOptions.Member;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerPoller {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerPoller.class);
-    private static final long REPLY_TIMEOUT_SECONDS = 3;
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+    /** Covers the durable writes of the slowest disk on which an election can succeed. */
+    private static final Duration EXTENDED_REPLY_TIMEOUT = RatisSettings.MAX_ELECTION_TIMEOUT;
+
+    private static final Duration REPLY_CHECK_INTERVAL = Duration.ofMillis(100);
 
     private final RatisOptions options;
     private final ReplicatedLog.Peers peers;
@@ -69,27 +76,58 @@ final class PeerPoller {
                 .reduce(writeProbe.getWriteDuration().toMillis(), Math::max));
     }
 
-    /** Blocks until every member has replied or timed out. Members that reply have reached {@code minTerm}. */
-    PollResult pollMembers(long minTerm) {
+    /** Blocks until every member has replied or timed out. A member finishes its writes after a timeout, so a retry finds them done. */
+    PollResult pollMembers() {
+        return pollMembers(0, _ -> true);
+    }
+
+    /**
+     * Like {@link #pollMembers()}, but extends the timeout until the result satisfies {@code isComplete}. Members that
+     * reply have reached {@code minTerm}.
+     */
+    PollResult pollMembers(long minTerm, Predicate<PollResult> isComplete) {
         byte[] request = createMessage(minTerm);
         Map<String, PeerMessage> replies = new ConcurrentHashMap<>();
-        CompletableFuture.allOf(members.values().stream()
-                        .filter(member -> !member.name().equals(options.name()))
-                        .map(member -> peers.sendMessage(member.transportAddress(), request)
-                                .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                                .thenAcceptAsync(
-                                        reply -> replies.put(member.name(), acceptReply(member, reply, minTerm)),
-                                        RatisMember.BACKGROUND)
-                                .exceptionally(error -> {
-                                    LOGGER.debug("No state from {}: {}", member.name(), error.toString());
-                                    connectedIncarnations.remove(member.name());
-                                    return null;
-                                }))
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
+        Map<Member, CompletableFuture<byte[]>> calls = members.values().stream()
+                .filter(member -> !member.name().equals(options.name()))
+                .collect(Collectors.toMap(
+                        member -> member,
+                        member -> peers.sendMessage(member.transportAddress(), request)
+                                .orTimeout(EXTENDED_REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
+        CompletableFuture<Void> completion = CompletableFuture.allOf(calls.entrySet().stream()
+                .map(call -> collectReply(call.getKey(), call.getValue(), minTerm, replies))
+                .toArray(CompletableFuture<?>[]::new));
+        awaitCompletion(completion, REPLY_TIMEOUT);
+        while (!completion.isDone() && !isComplete.test(createResult(replies))) {
+            awaitCompletion(completion, REPLY_CHECK_INTERVAL);
+        }
+        calls.values().forEach(call -> call.completeExceptionally(new TimeoutException()));
+        completion.join();
         // One reply can show that the sender of another is replaced.
         replies.values().removeIf(reply -> generations.isSenderReplaced(reply));
         latestReplies = replies;
+        return createResult(replies);
+    }
+
+    private CompletableFuture<Void> collectReply(
+            Member member, CompletableFuture<byte[]> call, long minTerm, Map<String, PeerMessage> replies) {
+        return call.thenAcceptAsync(
+                        reply -> replies.put(member.name(), acceptReply(member, reply, minTerm)),
+                        RatisMember.BACKGROUND)
+                .exceptionally(error -> {
+                    LOGGER.debug("No state from {}: {}", member.name(), error.toString());
+                    connectedIncarnations.remove(member.name());
+                    return null;
+                });
+    }
+
+    private static void awaitCompletion(CompletableFuture<Void> future, Duration timeout) {
+        future.copy()
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private PollResult createResult(Map<String, PeerMessage> replies) {
         Map<String, MemberState> states = new HashMap<>(Map.of(options.name(), localMember.getState()));
         replies.forEach((name, reply) -> states.put(name, reply.state()));
         List<String> configuredNames = options.getMemberNames().stream()

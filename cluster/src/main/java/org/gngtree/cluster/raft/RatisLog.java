@@ -95,6 +95,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public boolean isUnresponsive(String name) {
+        MemberStarter current = memberStarter;
+        return current != null && current.getPoller().isUnresponsive(name);
+    }
+
+    @Override
     public boolean isVoting() {
         RatisMember running = findRunningMember();
         return running != null && running.isVoting();
@@ -186,8 +192,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             if (poll != null) {
                 try (RatisMember started = starter.startMember(poll, stateMachine)) {
                     member = started;
-                    RatisMember.BACKGROUND.execute(
-                            () -> repeatUntilStopped(POLL_INTERVAL, () -> starter.repeatPoll(started.getGate())));
+                    RatisMember.BACKGROUND.execute(() ->
+                            repeatUntilStopped(POLL_INTERVAL, () -> starter.repeatPoll(started.getGate(), stopSignal)));
                     RatisMember.BACKGROUND.execute(() -> repeatUntilStopped(SYNC_INTERVAL, started::syncProgress));
                     repeatUntilStopped(MemberWatchdog.CHECK_INTERVAL, new MemberWatchdog(started)::checkMember);
                 }

@@ -28,7 +28,7 @@ final class RatisSettings {
     /** Long enough for a one-core machine under load. */
     static final Duration MIN_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
-    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(30);
 
     /** A vote needs one and a half writes of the term in sequence, and can queue behind that of another candidate. */
     private static final int TERM_WRITES_PER_ELECTION = 3;

@@ -30,6 +30,9 @@ public interface ReplicatedLog {
     /** Returns the names in the latest configuration of this member's log, even before the member has started. */
     List<String> listVoters();
 
+    /** Returns whether the member {@code name} did not reply to this one's latest poll. Its process may run, with a hung disk. */
+    boolean isUnresponsive(String name);
+
     /** Returns whether this member takes part in elections. */
     boolean isVoting();
 

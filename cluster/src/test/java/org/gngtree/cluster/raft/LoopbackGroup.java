@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -60,6 +61,8 @@ final class LoopbackGroup implements Closeable {
     private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> failedMembers = ConcurrentHashMap.newKeySet();
     private final AtomicLong nextId = new AtomicLong();
+    private final Map<Integer, Integer> pollRequestCounts = new ConcurrentHashMap<>();
+    private volatile Duration fenceReplyDelay = Duration.ZERO;
     private IntFunction<RatisOptions.Tls> credentials = index -> null;
 
     LoopbackGroup(Path root, int memberCount) {
@@ -273,6 +276,17 @@ final class LoopbackGroup implements Closeable {
         unpolledMembers.add(index);
     }
 
+    /** Delays the reply to each poll that raises the term, as a slow disk does. */
+    void setFenceReplyDelay(Duration delay) {
+        fenceReplyDelay = delay;
+    }
+
+    /** Waits until member {@code index} has sent the requests of {@code pollCount} further polls. */
+    void awaitPolls(int index, int pollCount) {
+        int expectedCount = pollRequestCounts.getOrDefault(index, 0) + pollCount * listOthers(index).length;
+        waitUntil("member " + index + " has polled", () -> pollRequestCounts.getOrDefault(index, 0) >= expectedCount);
+    }
+
     void isolateMember(int index) {
         for (int other : listOthers(index)) {
             blockLink(index, other);
@@ -446,6 +460,7 @@ final class LoopbackGroup implements Closeable {
     }
 
     private CompletableFuture<byte[]> sendMessage(int source, String address, byte[] message) {
+        pollRequestCounts.merge(source, 1, Integer::sum);
         for (Map.Entry<Integer, RunningMember> entry : running.entrySet()) {
             int destination = entry.getKey();
             if (entry.getValue().member().transportAddress().equals(address) && running.containsKey(source)) {
@@ -456,10 +471,18 @@ final class LoopbackGroup implements Closeable {
                         : entry.getValue()
                                 .log()
                                 .handlePeerMessage(routeMessage(destination, message))
-                                .thenApply(reply -> routeMessage(source, reply));
+                                .thenCompose(reply -> delayReply(message, routeMessage(source, reply)));
             }
         }
         return CompletableFuture.failedFuture(new IOException("connection to " + address + " refused"));
+    }
+
+    private CompletableFuture<byte[]> delayReply(byte[] request, byte[] reply) {
+        return fenceReplyDelay.isZero()
+                        || PeerMessage.fromBytes(request, clusterId).minTerm() == 0
+                ? CompletableFuture.completedFuture(reply)
+                : new CompletableFuture<byte[]>()
+                        .completeOnTimeout(reply, fenceReplyDelay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private byte[] routeMessage(int receiver, byte[] bytes) {

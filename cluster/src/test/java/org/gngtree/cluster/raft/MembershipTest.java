@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,20 @@ class MembershipTest {
 
             // The replacement is now part of the only quorum.
             group.stopMembers(group.awaitLeader());
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void memberRejoinsBesideMissingVoterWhileTermWritesAreSlow() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            int[] followers = group.listOthers(group.startGroup(10));
+            group.stopMembers(followers[0], followers[1]);
+            group.setFenceReplyDelay(Duration.ofSeconds(4));
+
+            group.startMembers(followers[0]);
+
+            LoopbackGroup.waitUntil("the restarted member votes", group.getLog(followers[0])::isVoting);
             group.awaitConvergence();
         }
     }

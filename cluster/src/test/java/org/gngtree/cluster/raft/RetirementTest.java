@@ -114,6 +114,29 @@ class RetirementTest {
         }
     }
 
+    /** The options of member 2 predate member 3. Its log is empty and the generations are equal, as for a successor. */
+    @Test
+    void removedMemberDoesNotEvictRestartingVoter() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            group.stopMembers(2);
+            removeMember(group, 2);
+            group.eraseDisk(2);
+            group.configureMembers(2, 0, 1, 2);
+            group.addMember();
+            group.startMembers(3);
+            group.awaitConvergence();
+            group.stopMembers(3);
+            group.awaitPolls(group.awaitLeader(), 3);
+
+            group.startMembers(2);
+
+            group.awaitPolls(2, 10);
+            group.commitCommands(1);
+            assertThat(group.getLog(group.awaitLeader()).listVoters()).contains("coordinator-3");
+        }
+    }
+
     private static void retireLastMemberAndStopGroup(LoopbackGroup group) {
         group.startGroup(10);
         group.stopMembers(2);

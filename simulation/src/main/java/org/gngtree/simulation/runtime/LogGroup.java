@@ -44,6 +44,7 @@ public final class LogGroup {
     private final Map<String, Integer> storedCounts = new HashMap<>();
 
     private final Set<Long> supersededEpochs = new TreeSet<>();
+    private final Set<String> blockedNames = new TreeSet<>();
     private @Nullable LogMember leader;
     private long term;
     private long electionTimeNanos;
@@ -130,8 +131,26 @@ public final class LogGroup {
         supersededEpochs.addAll(epochs);
     }
 
+    /** Keeps later processes of {@code name} from opening their log, as a hung disk does. They still answer other calls. */
+    public void blockStart(String name) {
+        blockedNames.add(name);
+    }
+
+    boolean isStartBlocked(String name) {
+        return blockedNames.contains(name);
+    }
+
+    boolean isReachable(LogMember source, String name) {
+        return members.getOrDefault(name, Optional.empty())
+                .filter(member -> member.getProcess().isRunning() && isConnected(source, member))
+                .isPresent();
+    }
+
     void addMember(LogMember member) {
-        members.replace(member.getProcess().getMachine().getName(), Optional.of(member));
+        String name = member.getProcess().getMachine().getName();
+        if (!isStartBlocked(name)) {
+            members.replace(name, Optional.of(member));
+        }
     }
 
     void removeMember(String name) {

@@ -66,6 +66,11 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
+    public boolean isUnresponsive(String name) {
+        return !group.isReachable(this, name);
+    }
+
+    @Override
     public boolean isVoting() {
         return voting;
     }
@@ -99,8 +104,10 @@ final class LogMember implements ReplicatedLog {
 
     @Override
     public CompletableFuture<StoredLog> readStoredLog() {
-        return CompletableFuture.completedFuture(
-                group.readStoredLog(process.getMachine().getName()));
+        String name = process.getMachine().getName();
+        return group.isStartBlocked(name)
+                ? CompletableFuture.failedFuture(new IOException("the member " + name + " is not running"))
+                : CompletableFuture.completedFuture(group.readStoredLog(name));
     }
 
     void startVoting() {
