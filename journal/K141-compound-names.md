@@ -8,6 +8,6 @@
 
 **Fix.** `ColumnOrder` and the Python client also compare the set of words in each name.
 
-**Cost and limits.** Such files need `--vector-column`. Not fixed: if the last header level is distinct, `--label-column` can record the first level, such as `w,w,h`, as the names.
+**Cost and limits.** Such files need `--vector-column`. See also [K146](K146-repeated-first-level.md).
 
 **Test.** `TextRowsTest.refusesCompoundNamesInAnotherOrder` and `test_compound_names.py`.

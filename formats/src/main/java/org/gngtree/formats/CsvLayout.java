@@ -45,7 +45,8 @@ record CsvLayout(
             checkSingleColumn(location, sample, valuesIndex);
         }
         Optional<HeaderLevels> levels = HeaderLevels.findLevels(csvSample, valuesIndex, options);
-        int headerIndex = levels.isPresent() ? valuesIndex - 1 : CsvHeader.findHeader(location, csvSample, options);
+        int headerIndex =
+                levels.isPresent() ? levels.get().lastIndex() : CsvHeader.findHeader(location, csvSample, options);
         int dataIndex = Math.max(headerIndex + 1, valuesIndex);
         if (dataIndex == sample.size()) {
             if (csvSample.hasInvalidQuotes()) {
@@ -102,6 +103,7 @@ record CsvLayout(
             SeparatorCheck.checkRows(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         }
+        HeaderLevels.checkRepeatedNames(location, csvSample, headerIndex, names, columns.vectorIndexes());
         NumericHeaderCheck.checkRowBelowNames(location, names, rows, columns.vectorIndexes());
         if (headerIndex < 0 && options.hasHeader() == null) {
             NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());

@@ -1,9 +1,10 @@
 package org.gngtree.formats;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -11,9 +12,10 @@ import java.util.stream.IntStream;
  * A header of several lines, as pandas writes it after {@code agg(["mean", "std"])}. See journal/K126-header-levels.md.
  *
  * @param names the levels of each column, joined by dots
+ * @param lastIndex the index of the header's last record
  */
-record HeaderLevels(List<String> names) {
-    /** Returns the levels that end directly above the rows, if only their combination identifies the columns. */
+record HeaderLevels(List<String> names, int lastIndex) {
+    /** Returns the levels above the rows, if only their combination identifies the columns. */
     static Optional<HeaderLevels> findLevels(CsvSample sample, int valuesIndex, ReadOptions options) {
         List<List<String>> records = sample.records();
         if (Boolean.FALSE.equals(options.hasHeader())
@@ -23,59 +25,141 @@ record HeaderLevels(List<String> names) {
             return Optional.empty();
         }
         int columnCount = records.get(valuesIndex).size();
-        // The names of the row index have a line of their own, in which the other fields are empty.
-        List<String> indexNames =
-                records.get(valuesIndex - 1).size() < columnCount ? records.get(valuesIndex - 1) : List.of();
-        int endIndex = indexNames.isEmpty() ? valuesIndex : valuesIndex - 1;
-        int firstIndex = endIndex;
+        for (int lastIndex = valuesIndex - 1; ; lastIndex--) {
+            Optional<HeaderLevels> levels = joinLevels(sample, lastIndex, columnCount, options);
+            // A short line below the levels is a comment, or a row that SkippedLineCheck refuses.
+            if (levels.isPresent() || lastIndex == 1 || records.get(lastIndex).size() >= columnCount) {
+                return levels;
+            }
+        }
+    }
+
+    private static Optional<HeaderLevels> joinLevels(
+            CsvSample sample, int lastIndex, int columnCount, ReadOptions options) {
+        List<List<String>> records = sample.records();
+        int firstIndex = lastIndex + 1;
+        // A record omits its trailing empty fields, so the last lines can be short.
+        while (firstIndex > 0 && records.get(firstIndex - 1).size() < columnCount) {
+            firstIndex--;
+        }
         while (firstIndex > 0
                 && records.get(firstIndex - 1).size() == columnCount
                 && !sample.isComment(firstIndex - 1)) {
             firstIndex--;
         }
+        List<String> firstLevel = records.get(firstIndex);
+        List<String> lastLine = records.get(lastIndex);
+        // The names of the row index have a line of their own, in which the other fields are empty.
+        List<String> indexNames = lastLine.size() < columnCount
+                        && firstLevel.stream().limit(lastLine.size()).allMatch(String::isEmpty)
+                ? lastLine
+                : List.of();
+        int endIndex = indexNames.isEmpty() ? lastIndex + 1 : lastIndex;
+        if (endIndex - firstIndex < 2
+                || firstLevel.size() != columnCount
+                || IntStream.range(firstIndex, endIndex).anyMatch(sample::isComment)) {
+            return Optional.empty();
+        }
         List<List<String>> levels = records.subList(firstIndex, endIndex);
-        if (levels.size() < 2 || !areLevels(levels, indexNames.size())) {
+        if (!areLevels(levels)
+                || (indexNames.isEmpty()
+                        && levels.stream().anyMatch(level -> isCompleteHeader(level, columnCount, options)))) {
             return Optional.empty();
         }
         List<String> names = IntStream.range(0, columnCount)
                 .mapToObj(column -> column < indexNames.size()
                         ? indexNames.get(column)
                         : levels.stream()
-                                .map(level -> level.get(column))
+                                .map(level -> getField(level, column))
                                 .filter(name -> !name.isEmpty())
                                 .collect(Collectors.joining(".")))
                 .toList();
         return CsvHeader.hasDistinctNames(names)
-                ? numberNamedColumns(names, options).map(HeaderLevels::new)
+                ? renameSelectedColumns(names, firstLevel, options).map(renamed -> new HeaderLevels(renamed, lastIndex))
                 : Optional.empty();
     }
 
-    /** Distinct names in the first line make it a header above units, below which a short line is a row without values. */
-    private static boolean areLevels(List<List<String>> lines, int indexColumnCount) {
-        List<String> firstNames =
-                lines.getFirst().stream().filter(name -> !name.isEmpty()).toList();
-        if (Set.copyOf(firstNames).size() == firstNames.size()
-                || lines.stream()
-                        .flatMap(List::stream)
-                        .anyMatch(name -> !name.isEmpty() && DecimalNumbers.isPlaceholder(name))) {
-            return false;
-        }
-        return indexColumnCount == 0
-                ? lines.stream().noneMatch(CsvHeader::hasDistinctNames)
-                : lines.getFirst().stream().limit(indexColumnCount).allMatch(String::isEmpty);
-    }
-
-    /** Lets the options select a column by its number, as in a file without a header. Returns nothing if they have another name. */
-    private static Optional<List<String>> numberNamedColumns(List<String> names, ReadOptions options) {
-        List<String> namedColumns = options.listNamedColumns();
-        List<String> numbered = new ArrayList<>(names);
-        for (int index = 0; index < names.size(); index++) {
-            if (namedColumns.contains(String.valueOf(index + 1))) {
-                numbered.set(index, String.valueOf(index + 1));
+    /** Refuses coordinates of the same name if a line that was not joined distinguishes them, since their order could change unnoticed. */
+    static void checkRepeatedNames(
+            String location, CsvSample sample, int headerIndex, List<String> names, int[] vectorIndexes)
+            throws InvalidVectorFileException {
+        int valuesIndex = sample.findFirstValues();
+        for (int index = 0; index < valuesIndex; index++) {
+            List<String> line = sample.records().get(index);
+            boolean isTitle = index < headerIndex && !line.getFirst().isEmpty();
+            if (index == headerIndex || isTitle || sample.isComment(index)) {
+                continue;
+            }
+            Map<String, String> fieldsByName = new HashMap<>();
+            for (int column : vectorIndexes) {
+                String field = getField(line, column);
+                if (!field.isEmpty()
+                        && !fieldsByName
+                                .computeIfAbsent(names.get(column), _ -> field)
+                                .equals(field)) {
+                    throw new InvalidVectorFileException(
+                            location,
+                            "has several columns named " + DecimalNumbers.quoteText(names.get(column))
+                                    + ", which only another header line distinguishes; write one header line with distinct names");
+                }
             }
         }
-        return Optional.of(numbered)
-                .filter(_ -> namedColumns.stream().allMatch(name -> ColumnSelection.indexOfName(numbered, name) >= 0))
-                .map(List::copyOf);
+    }
+
+    /** Each level has text where the first one repeats a name. Any other line holds units, or is a row without values. */
+    private static boolean areLevels(List<List<String>> lines) {
+        List<String> firstLine = lines.getFirst();
+        List<Integer> repeatedColumns = IntStream.range(0, firstLine.size())
+                .filter(column -> !firstLine.get(column).isEmpty())
+                .boxed()
+                .collect(Collectors.groupingBy(firstLine::get))
+                .values()
+                .stream()
+                .filter(columns -> columns.size() > 1)
+                .flatMap(List::stream)
+                .toList();
+        return lines.stream()
+                        .allMatch(line -> repeatedColumns.stream()
+                                .anyMatch(column -> !getField(line, column).isEmpty()))
+                && lines.stream()
+                        .flatMap(List::stream)
+                        .noneMatch(name -> !name.isEmpty() && DecimalNumbers.isPlaceholder(name));
+    }
+
+    /** Returns whether {@code line} alone identifies the coordinates, and the columns that {@code options} name. */
+    private static boolean isCompleteHeader(List<String> line, int columnCount, ReadOptions options) {
+        List<String> textNames = options.listNamedColumns().stream()
+                .filter(name -> !DecimalNumbers.isNumber(name))
+                .toList();
+        return line.size() == columnCount
+                && containsNames(line, textNames)
+                && (CsvHeader.hasDistinctNames(line)
+                        || (!options.vectorColumns().isEmpty() && containsNames(line, options.vectorColumns())));
+    }
+
+    /**
+     * Lets the options select a column by its first level, or by its number as in a file without a header. Returns nothing
+     * if they have another name.
+     */
+    private static Optional<List<String>> renameSelectedColumns(
+            List<String> names, List<String> firstLevel, ReadOptions options) {
+        List<String> namedColumns = options.listNamedColumns();
+        List<String> renamed = new ArrayList<>(names);
+        for (int index = 0; index < names.size(); index++) {
+            if (namedColumns.contains(String.valueOf(index + 1))) {
+                renamed.set(index, String.valueOf(index + 1));
+            } else if (ColumnSelection.indexOfName(namedColumns, firstLevel.get(index)) >= 0) {
+                renamed.set(index, firstLevel.get(index));
+            }
+        }
+        return containsNames(renamed, namedColumns) ? Optional.of(List.copyOf(renamed)) : Optional.empty();
+    }
+
+    private static boolean containsNames(List<String> line, List<String> names) {
+        return names.stream().allMatch(name -> ColumnSelection.indexOfName(line, name) >= 0);
+    }
+
+    private static String getField(List<String> line, int column) {
+        return column < line.size() ? line.get(column) : "";
     }
 }

@@ -34,7 +34,8 @@ final class SkippedLineCheck {
         boolean isComment = CsvRecords.startsWithCommentMark(fields);
         boolean canBeRow =
                 layout.hasHeader() ? recordIndex >= layout.headerIndex() && (hasAllFields || !isComment) : hasAllFields;
-        if (canBeRow && !layout.hasHeaderLevels() && !hasVectorText(fields) && !isDimensionlessUnits(fields)) {
+        boolean endsLevels = layout.hasHeaderLevels() && recordIndex == layout.headerIndex();
+        if (canBeRow && !endsLevels && !hasVectorText(fields) && !isDimensionlessUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),
