@@ -163,7 +163,29 @@ class RepeatedImportIT {
         assertRowCount(runImport(second), 6);
     }
 
-    /** The key is that of releases 0.2.0 and 0.3.0, whose interrupted imports a later release must find. */
+    /** The key is that of releases 0.2.0 and 0.3.0, which misread some files. */
+    @Test
+    void openImportOfAnEarlierReleaseIsNotResumed() throws IOException {
+        Path file = writeFile("1.csv", "1.5,2.5\n");
+        assertRowCount(runImport(writeFile("copy.csv", "1.5,2.5\n")), 1);
+        try (GngTreeClient client = createClient()) {
+            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
+            ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true)
+                    .withSchema(List.of(), false);
+            String key = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request)) + "-0";
+            long importId = client.beginImport(dataset, request, key).id();
+            client.uploadChunk(importId, 0, file.toString(), new byte[2 * Float.BYTES]);
+
+            CommandResult result = runImport(file);
+
+            assertRowCount(result, 2);
+            assertThat(result.err()).doesNotContain("resuming");
+            assertThat(client.beginImport(dataset, request, key).open()).isTrue();
+            client.abortImport(importId);
+        }
+    }
+
+    /** A later release with the same readers must find the interrupted imports of this one. */
     @Test
     void keyDependsOnlyOnTheCommandAndTheContents() throws IOException {
         writeFile("mount/1.csv", "1.5,2.5\n");
@@ -178,7 +200,7 @@ class RepeatedImportIT {
                             .formatted(file, fingerprint));
             ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true);
 
-            assertThat(client.beginImport(dataset, request, key + "-0").unacknowledged())
+            assertThat(client.beginImport(dataset, request, key + "-r1-0").unacknowledged())
                     .isTrue();
         }
     }

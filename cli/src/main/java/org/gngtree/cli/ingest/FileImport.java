@@ -37,6 +37,9 @@ public final class FileImport {
     private static final Set<ErrorCode> FINAL_ERROR_CODES =
             Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.CONFLICT, ErrorCode.REQUEST_TOO_LARGE);
 
+    /** Raise this when a release reads any file differently, so that it resumes no import of an earlier release. */
+    private static final int READER_VERSION = 1;
+
     private final GngTreeClient client;
     private final Console console;
     private final Settings settings;
@@ -245,7 +248,7 @@ public final class FileImport {
                 createRequest(files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation))));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
-            String key = keyPrefix + "-" + attempt;
+            String key = keyPrefix + "-r" + READER_VERSION + "-" + attempt;
             Supplier<ImportSession> readSession = () -> client.beginImport(settings.dataset(), request, key);
             ImportSession session = readSession.get();
             if (session.open()) {

@@ -1,0 +1,13 @@
+# K151: an import that was resumed after the upgrade committed misread chunks
+
+**Found by** an independent model tester (connectors).
+
+**Symptom.** Release 0.3.0 loaded a chunked HDF5 file on the workers and was killed before its commit. After the upgrade the same command resumed that import, and 3,742 of 5,000 rows were wrong.
+
+**Cause.** The idempotency key did not depend on the readers, so the chunks of the old ones counted as stored.
+
+**Fix.** The key contains a reader version. An import that an earlier release has committed is still recognized, by [its fingerprints](K118-repeated-import-format.md).
+
+**Cost.** Such an import is sent again in full, and the old one holds its space until it is aborted or expires.
+
+**Test.** `RepeatedImportIT.openImportOfAnEarlierReleaseIsNotResumed`. `keyDependsOnlyOnTheCommandAndTheContents` expects the new key.
