@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,12 @@ class Hdf5LinksTest {
         assertThatThrownBy(() ->
                         readValues("external", new ReadOptions(splitNames(matrix), List.of(), labels, null, null)))
                 .hasMessageContaining(expectedCause);
+    }
+
+    @Test
+    void externalLinkBesideTheOnlyMatrixIsAmbiguous() {
+        assertThatThrownBy(() -> readValues("external", new ReadOptions(List.of(), List.of("train"), null, null, null)))
+                .hasMessageContainingAll("--vector-column must name one of", "other");
     }
 
     private static float[] readValues(String name, ReadOptions options) throws IOException {

@@ -267,6 +267,17 @@ class TextRowsTest {
                 .isEqualTo(2);
     }
 
+    /** The largest sample has 16 MiB, so it holds only the header of the second file. */
+    @Test
+    void refusesFirstRowThatExceedsTheLargestSample() {
+        String header = ",x,y,text\n";
+        String padding = " ".repeat(9 << 20);
+        String longRow = "0,2.5" + padding + ",3.5" + padding + ",b\n";
+
+        assertThatThrownBy(() -> countRows("2.csv", header + "0,0.5,1.5,a\n", header + longRow, "text"))
+                .hasMessageContainingAll("2.csv", "its first records hold no number");
+    }
+
     @Test
     void refusesUnreadableFirstRowBelowAHeader() {
         String header = ",0,1,text\n";

@@ -16,6 +16,7 @@ import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.GenerateRequest;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ScheduleRequest;
+import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.runtime.RequestContext;
 import org.gngtree.simulation.cluster.Client;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -194,6 +195,9 @@ class RepeatedRequestTest {
                     .hasMessageContaining("closed the connection");
             client.runWithRetries("generate", api -> api.generateDataset("d", createGeneration(100, 2), "other"));
             assertThatThrownBy(() -> generate.apply("first", () -> true)).hasMessageContaining("has dimension 2");
+            assertThat(scripted.cluster.getCommittedCatalog().imports().values())
+                    .as("the imports, of which a delayed attempt could commit an open one")
+                    .noneMatch(stored -> stored.state() == Import.State.OPEN);
             client.runWithRetries("delete", api -> api.deleteDataset("d", "deletion"));
 
             assertThatThrownBy(() -> generate.apply("first", () -> true)).hasMessageContaining("has dimension 2");

@@ -7,10 +7,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
+import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
 import org.gngtree.cluster.runtime.Transport;
@@ -27,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResumedBuildTest {
     private final ScriptedCluster scripted = new ScriptedCluster(this::startNode);
     private final SimulatedCluster cluster = scripted.cluster;
-    private boolean refusesSyncs;
+    private Predicate<String> refusesSyncs = _ -> false;
 
     @ParameterizedTest
     @ValueSource(ints = {10, 15, 20, 25, 30})
@@ -43,15 +45,21 @@ class ResumedBuildTest {
                 scripted.client.sleep(Duration.ofMillis(10));
             }
             long secondId = scripted.builds.submitBuild(otherDataset);
-            refusesSyncs = true;
+            SimulatedNode leader = cluster.getNode(
+                    Objects.requireNonNull(cluster.getLogGroup().findLeader()).getName());
+            refusesSyncs = name -> !name.equals(leader.getName());
+            // A replica that has the latest revision needs no synchronization, so the followers must miss a command.
+            for (int versionCount = 2; versionCount <= 5; versionCount++) {
+                setRetention(leader, versionCount);
+            }
 
-            cluster.getNode(Objects.requireNonNull(cluster.getLogGroup().findLeader())
-                            .getName())
-                    .getMachine()
-                    .killProcess();
+            leader.getMachine().killProcess();
             workers.forEach(worker -> worker.getMachine().setBackgroundSlowdown(1));
             scripted.client.sleep(Duration.ofSeconds(outageSeconds));
-            refusesSyncs = false;
+            assertThat(getState(firstId))
+                    .as("the state at the end of the outage")
+                    .isEqualTo(BuildState.RUNNING);
+            refusesSyncs = _ -> false;
 
             while (getState(firstId) == BuildState.RUNNING) {
                 assertThat(getState(secondId)).isEqualTo(BuildState.QUEUED);
@@ -60,6 +68,10 @@ class ResumedBuildTest {
             scripted.builds.awaitBuild(secondId);
             scripted.builds.awaitBuild(firstId);
         });
+    }
+
+    private void setRetention(SimulatedNode leader, int versionCount) {
+        scripted.client.callNode(leader, api -> api.setRetention("other", versionCount, "retention-" + versionCount));
     }
 
     private BuildState getState(long buildId) {
@@ -72,9 +84,9 @@ class ResumedBuildTest {
             @Override
             public CompletableFuture<byte[]> sendRequest(
                     String address, TrafficClass trafficClass, String method, byte[] request) {
-                return refusesSyncs
+                return refusesSyncs.test(descriptor.name())
                                 && log != null
-                                && List.of("leader.sync", "catalog.fetch").contains(method)
+                                && List.of("leader.sync", "catalog.fetch").contains(Rpc.removeDestination(method))
                         ? CompletableFuture.failedFuture(new IOException("connection refused"))
                         : runtime.transport().sendRequest(address, trafficClass, method, request);
             }

@@ -139,9 +139,20 @@ public final class DatasetGenerator {
             }
             // No other attempt of this request may commit the import or open another, whereas a new request with its
             // key may.
-            catalogClient.submitCommand(clientRequest.createRefusalCommand(Refusal.fromError(error)));
+            recordRefusal(clientRequest, error);
             catalogClient.submitCommand(new ImportCommands.AbortImport(importId, REFUSAL_REASON + error.getMessage()));
             throw error;
+        }
+    }
+
+    /** Returns once {@code error} is recorded, which the catalog confirms by rejecting the command with it. */
+    private void recordRefusal(ClientRequest clientRequest, ApiException error) {
+        try {
+            catalogClient.submitCommand(clientRequest.createRefusalCommand(Refusal.fromError(error)));
+        } catch (ApiException rejection) {
+            if (!Refusal.isDefinite(rejection)) {
+                throw rejection;
+            }
         }
     }
 
