@@ -11,3 +11,19 @@ def test_refuses_compound_names_in_another_order() -> None:
     assert find_axis_order("vectors", names, ["h.mean", "h.std", "w.mean", "w.std"]) is None
     with pytest.raises(ValueError, match="in another order"):
         find_axis_order("vectors", names, ["w.mean", "w.std", "h.mean", "h.std"])
+
+
+@pytest.mark.parametrize("template", ["{} {} (cm)", "{}_{}_cm", "{}{}", "{}{}Cm"])
+def test_refuses_displaced_compound_names_in_any_notation(template: str) -> None:
+    axis_names = ["sepal_length", "sepal_width", "petal_length", "petal_width"]
+    texts = tuple(template.format(part, size) for part in ("Sepal", "Petal") for size in ("Length", "Width"))
+
+    assert find_axis_order("vectors", ColumnNames(texts), axis_names) is None
+    with pytest.raises(ValueError, match="in another order"):
+        find_axis_order("vectors", ColumnNames(texts[2:] + texts[:2]), axis_names)
+
+
+def test_reads_joined_levels_into_axes_named_by_the_first_level() -> None:
+    assert find_axis_order("vectors", ColumnNames(("w.mean", "w.std", "age")), ["w", "w", "age"]) is None
+    with pytest.raises(ValueError, match="only some names"):
+        find_axis_order("vectors", ColumnNames(("age", "w.mean", "w.std")), ["w", "w", "age"])

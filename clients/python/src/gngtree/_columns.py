@@ -3,12 +3,14 @@
 import re
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 _WORD = re.compile(r"[^\W\d_][^\W_]*")
+_WORD_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=[^\W\d_])")
 
 
 class ColumnNames(NamedTuple):
@@ -62,12 +64,11 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
             return None
         if len(set(columns)) == len(columns) and sorted(columns) == sorted(axes):
             return [columns.index(axis) for axis in axes]
-    if names.are_default:
+    if names.are_default or _extends_first_level(keys, axis_keys):
         return None
     relation = "share only some names with"
     if set(keys).isdisjoint(axis_keys):
-        axis_indexes = _index_unique_words(axis_keys)
-        if all(axis_indexes.get(word, index) == index for word, index in _index_unique_words(keys).items()):
+        if not _has_displaced_name(column_names, axis_names):
             return None
         relation = "resemble, in another order,"
     raise ValueError(
@@ -76,9 +77,45 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
     )
 
 
-def _index_unique_words(keys: list[str]) -> dict[str, int]:
-    """Returns the index of the key that contains a word, for each word that only one of `keys` contains."""
-    word_sets = [set(_WORD.findall(key)) for key in keys]
+def _extends_first_level(keys: list[str], axis_keys: list[str]) -> bool:
+    """Returns whether `axis_keys` have repetitions and are the first header level of `keys`, as 0.3.0 recorded it."""
+    return len(set(axis_keys)) < len(axis_keys) == len(keys) and all(
+        f"{key}.".startswith(f"{axis_key}.") for key, axis_key in zip(keys, axis_keys, strict=True)
+    )
+
+
+def _has_displaced_name(names: Sequence[str], axis_names: Sequence[str]) -> bool:
+    """Compares the words as written, with camel case split, and concatenated."""
+    for texts, axis_texts in zip(_list_notations(names), _list_notations(axis_names), strict=True):
+        word_sets = [set(_WORD.findall(text.lower())) for text in texts]
+        axis_word_sets = [set(_WORD.findall(text.lower())) for text in axis_texts]
+        # A word of only one list, such as a unit, would make all combinations of words differ.
+        common_words = set[str]().union(*word_sets) & set[str]().union(*axis_word_sets)
+        if _has_displaced_word(word_sets, axis_word_sets) or _has_displaced_word(
+            [words & common_words for words in word_sets], [words & common_words for words in axis_word_sets]
+        ):
+            return True
+    return False
+
+
+def _list_notations(names: Sequence[str]) -> list[Sequence[str]]:
+    return [names, [_split_camel_case(name) for name in names], [_WORD_SEPARATOR.sub("", name) for name in names]]
+
+
+def _split_camel_case(name: str) -> str:
+    return "".join(
+        f" {character}" if previous.islower() and character.isupper() else character
+        for previous, character in pairwise(f" {name}")
+    )
+
+
+def _has_displaced_word(word_sets: list[set[str]], axis_word_sets: list[set[str]]) -> bool:
+    axis_indexes = _index_unique_words(axis_word_sets)
+    return any(axis_indexes.get(word, index) != index for word, index in _index_unique_words(word_sets).items())
+
+
+def _index_unique_words(word_sets: list[set[str]]) -> dict[str, int]:
+    """Returns the index of the set that contains a word, for each word that only one of `word_sets` contains."""
     # In sepal.length, only the combination of the words identifies the column.
     word_sets = [words | {" ".join(sorted(words))} if words else words for words in word_sets]
     counts = Counter(word for words in word_sets for word in words)

@@ -7,8 +7,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** How the vector columns of a file relate to the names of the axes that earlier files have set. */
@@ -23,6 +25,8 @@ public enum ColumnOrder {
     OVERLAPPING;
 
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{N}]*");
+    private static final Pattern CAMEL_CASE_BOUNDARY = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{L})");
 
     public static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
         List<String> keys = createKeys(names);
@@ -32,13 +36,13 @@ public enum ColumnOrder {
             return POSITIONAL;
         }
         if (Collections.disjoint(keySet, axisKeys)) {
-            return hasDisplacedWord(keys, axisKeys) ? OVERLAPPING : POSITIONAL;
+            return hasDisplacedName(names, axisNames) ? OVERLAPPING : POSITIONAL;
         }
         // Names such as Co and CO differ only in letter case, so the exact spelling is compared first.
         if (isPermutation(names, axisNames)) {
             return PERMUTED;
         }
-        if (keys.equals(axisKeys)) {
+        if (keys.equals(axisKeys) || extendsFirstLevel(keys, axisKeys)) {
             return POSITIONAL;
         }
         return isPermutation(keys, axisKeys) ? PERMUTED : OVERLAPPING;
@@ -54,22 +58,59 @@ public enum ColumnOrder {
                 == PERMUTED;
     }
 
+    /** Returns whether {@code axisKeys} have repetitions and are the first header level of {@code keys}, as 0.3.0 recorded it. */
+    private static boolean extendsFirstLevel(List<String> keys, List<String> axisKeys) {
+        return keys.size() == axisKeys.size()
+                && Set.copyOf(axisKeys).size() < axisKeys.size()
+                && IntStream.range(0, keys.size())
+                        .allMatch(index -> (keys.get(index) + ".").startsWith(axisKeys.get(index) + "."));
+    }
+
+    /** Compares the words as written, with camel case split, and concatenated; each also without the words of only one list, such as units. */
+    private static boolean hasDisplacedName(List<String> names, List<String> axisNames) {
+        List<UnaryOperator<String>> normalizers = List.of(
+                UnaryOperator.identity(),
+                name -> CAMEL_CASE_BOUNDARY.matcher(name).replaceAll(" "),
+                name -> WORD_SEPARATOR.matcher(name).replaceAll(""));
+        return normalizers.stream().anyMatch(normalizer -> {
+            List<Set<String>> words =
+                    names.stream().map(normalizer).map(ColumnOrder::splitWords).toList();
+            List<Set<String>> axisWords = axisNames.stream()
+                    .map(normalizer)
+                    .map(ColumnOrder::splitWords)
+                    .toList();
+            return hasDisplacedWord(words, axisWords)
+                    || hasDisplacedWord(retainCommonWords(words, axisWords), retainCommonWords(axisWords, words));
+        });
+    }
+
+    private static Set<String> splitWords(String name) {
+        return WORD.matcher(name.toLowerCase(Locale.ROOT))
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Set<String>> retainCommonWords(List<Set<String>> wordSets, List<Set<String>> otherWordSets) {
+        Set<String> otherWords = otherWordSets.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        return wordSets.stream()
+                .map(words -> words.stream().filter(otherWords::contains).collect(Collectors.toSet()))
+                .toList();
+    }
+
     /** Returns whether a word identifies one column in both lists, but at different indexes. */
-    private static boolean hasDisplacedWord(List<String> keys, List<String> axisKeys) {
-        Map<String, Integer> axisIndexes = indexUniqueWords(axisKeys);
-        return indexUniqueWords(keys).entrySet().stream()
+    private static boolean hasDisplacedWord(List<Set<String>> wordSets, List<Set<String>> axisWordSets) {
+        Map<String, Integer> axisIndexes = indexUniqueWords(axisWordSets);
+        return indexUniqueWords(wordSets).entrySet().stream()
                 .anyMatch(entry -> !axisIndexes
                         .getOrDefault(entry.getKey(), entry.getValue())
                         .equals(entry.getValue()));
     }
 
-    private static Map<String, Integer> indexUniqueWords(List<String> keys) {
+    private static Map<String, Integer> indexUniqueWords(List<Set<String>> wordSets) {
         Map<String, Integer> indexes = new HashMap<>();
-        for (int index = 0; index < keys.size(); index++) {
-            Set<String> words = new TreeSet<>(WORD.matcher(keys.get(index))
-                    .results()
-                    .map(MatchResult::group)
-                    .toList());
+        for (int index = 0; index < wordSets.size(); index++) {
+            Set<String> words = new TreeSet<>(wordSets.get(index));
             // In sepal.length, only the combination of the words identifies the column.
             if (words.size() > 1) {
                 words.add(String.join(" ", words));

@@ -145,7 +145,15 @@ record CsvSample(
         List<CsvSample> withLists =
                 candidates.stream().filter(CsvSample::hasListColumn).toList();
         List<CsvSample> finalists = withLists.isEmpty() ? candidates : withLists;
-        List<Long> scores = finalists.stream().map(CsvSample::computeScore).toList();
+        // A space would cut a value out of a column name such as "PC 1".
+        int headerEnd = finalists.stream()
+                .filter(sample -> sample.separator != ' ')
+                .mapToInt(CsvSample::findHeaderEnd)
+                .max()
+                .orElse(0);
+        List<Long> scores = finalists.stream()
+                .map(sample -> sample.computeScore(sample.separator == ' ' ? headerEnd : 0))
+                .toList();
         return finalists.get(scores.indexOf(Collections.max(scores)));
     }
 
@@ -154,9 +162,20 @@ record CsvSample(
         return separator != ' ' && hasField(DecimalNumbers::isList);
     }
 
-    private long computeScore() {
+    /** Returns the index of the first row if it has several fields and the preceding record has as many names, or else 0. */
+    private int findHeaderEnd() {
+        int index = findRecord(CsvSample::hasValue);
+        if (index == 0 || index == records.size()) {
+            return 0;
+        }
+        int fieldCount = records.get(index).size();
+        return fieldCount > 1 && records.get(index - 1).size() == fieldCount ? index : 0;
+    }
+
+    private long computeScore(int startIndex) {
         long score = 0;
-        for (List<String> fields : records) {
+        for (int index = startIndex; index < records.size(); index++) {
+            List<String> fields = records.get(index);
             long valueCount = fields.stream().filter(DecimalNumbers::isValue).count();
             long textCount = fields.stream().filter(field -> !field.isEmpty()).count() - valueCount;
             if (valueCount > 0 && !(separator == ' ' && CsvRecords.isComment(fields, separator))) {

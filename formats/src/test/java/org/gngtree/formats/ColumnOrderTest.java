@@ -61,6 +61,36 @@ class ColumnOrderTest {
     }
 
     @Test
+    void refusesDisplacedCompoundNamesInAnyNotation() throws IOException {
+        List<String> axisNames = List.of("sepal_length", "sepal_width", "petal_length", "petal_width");
+        ReadOptions options = OPTIONS.withColumnOrder(axisNames);
+        for (String format : List.of("%s %s (cm)", "%s_%s_cm", "%s%s", "%s%sCm")) {
+            String sepal = format.formatted("Sepal", "Length") + "," + format.formatted("Sepal", "Width");
+            String petal = sepal.replace("Sepal", "Petal");
+            assertThatThrownBy(() -> readValues("a.csv", petal + "," + sepal + "\n3,4,1,2\n", options))
+                    .hasMessageContaining("dataset's order");
+            assertThat(ColumnOrder.compareNames(axisNames, List.of((petal + "," + sepal).split(",", -1))))
+                    .isEqualTo(ColumnOrder.OVERLAPPING);
+            assertThat(readValues("a.csv", sepal + "," + petal + "\n1,2,3,4\n", options))
+                    .containsExactly(1, 2, 3, 4);
+        }
+        assertThat(ColumnOrder.compareNames(
+                        List.of("petallength", "petalwidth", "sepallength", "sepalwidth"), axisNames))
+                .isEqualTo(ColumnOrder.OVERLAPPING);
+    }
+
+    @Test
+    void readsJoinedLevelsIntoAxesNamedByTheFirstLevel() throws IOException {
+        ReadOptions options = OPTIONS.withColumnOrder(List.of("w", "w", "h", "age"));
+        assertThat(readValues("a.csv", "w.mean,w.std,h.max,age\n1,2,3,4\n", options))
+                .containsExactly(1, 2, 3, 4);
+        assertThatThrownBy(() -> readValues("a.csv", "w.mean,h.max,w.std,age\n1,3,2,4\n", options))
+                .hasMessageContaining("dataset's order");
+        assertThatThrownBy(() -> readValues("a.csv", "x.std,y\n1,2\n", OPTIONS))
+                .hasMessageContaining("dataset's order");
+    }
+
+    @Test
     void refusesConflictingHeadersInOneImport() throws IOException {
         Path first = Files.writeString(directory.resolve("a.csv"), "x,y\n1,2\n");
         for (String header : List.of("Y,X", "y,z")) {
