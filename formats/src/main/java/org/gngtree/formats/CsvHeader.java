@@ -67,7 +67,8 @@ final class CsvHeader {
             return index;
         }
         boolean hasNames = textNames.stream().anyMatch(name -> ColumnSelection.indexOfName(values, name) >= 0);
-        boolean isNumbered = isColumnNumbering(values);
+        boolean isNumbered = isColumnNumbering(values)
+                || (valuesIndex + 1 < sample.size() && isBlockNumbering(values, sample.get(valuesIndex + 1)));
         if (Boolean.TRUE.equals(options.hasHeader())
                 || hasNames
                 || (isNumbered && values.getFirst().isEmpty())) {
@@ -137,7 +138,13 @@ final class CsvHeader {
                 sample.getNames(headerIndex).stream().takeWhile(String::isEmpty).count();
         List<String> values = sample.records().get(valuesIndex);
         if (values.stream().limit(unnamedCount).noneMatch(DecimalNumbers::isValue)
-                || (unnamedCount == 1 && startsWithDistinctIntegers(sample, valuesIndex))) {
+                || (unnamedCount == 1
+                        && startsWithDistinctIntegers(sample, valuesIndex)
+                        && (!areUnits(sample.getNames(headerIndex))
+                                || isColumnNumbering(sample.records().stream()
+                                        .skip(valuesIndex)
+                                        .map(List::getFirst)
+                                        .toList())))) {
             return;
         }
         for (int index = 0; index < valuesIndex; index++) {
@@ -212,6 +219,19 @@ final class CsvHeader {
                 && namedColumns.stream().noneMatch(DecimalNumbers::isPlaceholder);
     }
 
+    static boolean areUnits(List<String> fields) {
+        return fields.stream()
+                .filter(field -> !DecimalNumbers.isPlaceholder(field))
+                .allMatch(UNIT.asMatchPredicate());
+    }
+
+    /** Ignores {@code min} and {@code count}, which are also aggregate functions. */
+    static boolean hasUnit(List<String> fields) {
+        return fields.stream()
+                .filter(field -> !field.equals("min") && !field.equals("count"))
+                .anyMatch(UNIT.asMatchPredicate());
+    }
+
     private static boolean resemblesUnits(List<String> names) {
         return 2 * names.stream().filter(UNIT.asMatchPredicate()).count() >= names.size();
     }
@@ -247,6 +267,22 @@ final class CsvHeader {
                             || names.stream().noneMatch(DecimalNumbers::isNumber));
         }
         return names.size() >= columnCount || (names.size() > 1 && names.size() == columnCount - 1);
+    }
+
+    /** Recognizes the default names of concatenated frames, such as {@code 0,1,2,0,1}, above a row with a fraction. */
+    static boolean isBlockNumbering(List<String> fields, List<String> nextRow) {
+        List<String> numbers = fields.stream().dropWhile(String::isEmpty).toList();
+        int nextNumber = 0;
+        for (String number : numbers) {
+            if (nextNumber > 1 && number.equals("0")) {
+                nextNumber = 0;
+            }
+            if (!number.equals(String.valueOf(nextNumber++))) {
+                return false;
+            }
+        }
+        return numbers.contains("2")
+                && nextRow.stream().anyMatch(field -> DecimalNumbers.isNumber(field) && !field.matches("[-+]?\\d+"));
     }
 
     /** Recognizes the default column names of pandas. */

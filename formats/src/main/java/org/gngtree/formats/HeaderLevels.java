@@ -27,8 +27,11 @@ record HeaderLevels(List<String> names, int lastIndex) {
         int columnCount = records.get(valuesIndex).size();
         for (int lastIndex = valuesIndex - 1; ; lastIndex--) {
             Optional<HeaderLevels> levels = joinLevels(sample, lastIndex, columnCount, options);
-            // A short line below the levels is a comment, or a row that SkippedLineCheck refuses.
-            if (levels.isPresent() || lastIndex == 1 || records.get(lastIndex).size() >= columnCount) {
+            List<String> line = records.get(lastIndex);
+            // The levels can precede units, a comment, or a row that SkippedLineCheck refuses.
+            boolean canFollowLevels =
+                    line.size() < columnCount || (CsvHeader.areUnits(line) && !CsvHeader.hasDistinctNames(line));
+            if (levels.isPresent() || lastIndex == 1 || !canFollowLevels) {
                 return levels;
             }
         }
@@ -48,12 +51,8 @@ record HeaderLevels(List<String> names, int lastIndex) {
             firstIndex--;
         }
         List<String> firstLevel = records.get(firstIndex);
-        List<String> lastLine = records.get(lastIndex);
-        // The names of the row index have a line of their own, in which the other fields are empty.
-        List<String> indexNames = lastLine.size() < columnCount
-                        && firstLevel.stream().limit(lastLine.size()).allMatch(String::isEmpty)
-                ? lastLine
-                : List.of();
+        List<String> indexNames =
+                endsWithIndexNames(records.subList(firstIndex, lastIndex + 1)) ? records.get(lastIndex) : List.of();
         int endIndex = indexNames.isEmpty() ? lastIndex + 1 : lastIndex;
         if (endIndex - firstIndex < 2
                 || firstLevel.size() != columnCount
@@ -61,7 +60,7 @@ record HeaderLevels(List<String> names, int lastIndex) {
             return Optional.empty();
         }
         List<List<String>> levels = records.subList(firstIndex, endIndex);
-        if (!areLevels(levels)
+        if (!(areLevels(levels) || (!indexNames.isEmpty() && areLevelsOfAnIndexedFrame(levels)))
                 || (indexNames.isEmpty()
                         && levels.stream().anyMatch(level -> isCompleteHeader(level, columnCount, options)))) {
             return Optional.empty();
@@ -81,8 +80,20 @@ record HeaderLevels(List<String> names, int lastIndex) {
 
     /** Refuses coordinates of the same name if a line that was not joined distinguishes them, since their order could change unnoticed. */
     static void checkRepeatedNames(
-            String location, CsvSample sample, int headerIndex, List<String> names, int[] vectorIndexes)
+            String location, CsvSample sample, int headerIndex, List<String> columnNames, int[] vectorIndexes)
             throws InvalidVectorFileException {
+        if (headerIndex < 0) {
+            return;
+        }
+        List<String> names = new ArrayList<>(columnNames);
+        for (int column = 1; column < names.size(); column++) {
+            // A spreadsheet writes the name of merged cells only in the first one.
+            if (names.get(column).equals(String.valueOf(column + 1))
+                    && getField(sample.records().get(headerIndex), column).isEmpty()
+                    && column < sample.records().get(headerIndex).size()) {
+                names.set(column, names.get(column - 1));
+            }
+        }
         int valuesIndex = sample.findFirstValues();
         for (int index = 0; index < valuesIndex; index++) {
             List<String> line = sample.records().get(index);
@@ -104,6 +115,27 @@ record HeaderLevels(List<String> names, int lastIndex) {
                 }
             }
         }
+    }
+
+    /** The names of the row index have a short line of their own. The fields above them are empty, or name each level. */
+    private static boolean endsWithIndexNames(List<List<String>> lines) {
+        if (lines.isEmpty() || lines.getLast().size() >= lines.getFirst().size()) {
+            return false;
+        }
+        return lines.getFirst().stream().limit(lines.getLast().size()).allMatch(String::isEmpty)
+                || (lines.getLast().size() == 1
+                        && lines.subList(0, lines.size() - 1).stream()
+                                .allMatch(line -> !line.getFirst().isEmpty()
+                                        && !CsvHeader.areUnits(line.subList(1, line.size()))));
+    }
+
+    /** Above the names of a row index, the first level may be distinct, unless units follow it. */
+    private static boolean areLevelsOfAnIndexedFrame(List<List<String>> lines) {
+        return lines.stream()
+                        .allMatch(line -> line.getFirst().isEmpty()
+                                && line.size() == lines.getFirst().size()
+                                && line.stream().dropWhile(String::isEmpty).noneMatch(DecimalNumbers::isPlaceholder))
+                && lines.stream().skip(1).noneMatch(CsvHeader::hasUnit);
     }
 
     /** Each level has text where the first one repeats a name. Any other line holds units, or is a row without values. */

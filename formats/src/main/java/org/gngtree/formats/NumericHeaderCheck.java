@@ -55,7 +55,8 @@ final class NumericHeaderCheck {
         if (groups.isEmpty() || rows.size() < 2) {
             return;
         }
-        if ((hasEqualGroups(rows.getFirst(), groups) && !hasEqualGroups(rows.get(1), groups))
+        if (CsvHeader.isBlockNumbering(rows.getFirst(), rows.get(1))
+                || (hasEqualGroups(rows.getFirst(), groups) && !hasEqualGroups(rows.get(1), groups))
                 || (rows.size() >= MIN_ROW_COUNT
                         && groups.stream()
                                 .allMatch(group -> startsWithHeader(

@@ -82,6 +82,35 @@ class HeaderLevelsTest {
                 .hasMessageContaining("has no value");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ",w,h\n,mean,max\nname,,\n",
+                ",w,h\n,mean,mean\nname,,\n",
+                "variable,w,w\nmethod,p,q\nname,,\n",
+                "name,P,P\n,x,y\n,mm,-\n"
+            })
+    void readsIndexNamesAndUnitsBelowTheLevels(String header) throws IOException {
+        assertThat(SampleRows.readValues(writeFile(header + "a,1.5,2\n"), LABEL_OPTIONS))
+                .containsExactly(1.5f, 2);
+    }
+
+    /** Merged cells, numbered blocks of unequal width with and without keys, and units in capitals. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,w,,h\n,mean,std,max\na,1.5,2.5,3.5\n",
+                "p,p,q,q,q\n0,1,0,1,2\n1.5,2.5,3.5,4.5,5.5\n",
+                "0,1,2,0,1\n1.5,2.5,3.5,4.5,5.5\n",
+                "rpm, voltage, current\n,V,A\n17,1.5,2.5\n4,3.5,4.5\n"
+            })
+    void refusesAnAmbiguousHeader(String text) {
+        ReadOptions options = text.startsWith("name") ? LABEL_OPTIONS : ReadOptions.DEFAULT;
+
+        assertThatThrownBy(() -> SampleRows.readValues(writeFile(text), options))
+                .hasMessageContaining("header");
+    }
+
     private Path writeFile(String text) throws IOException {
         return Files.writeString(directory.resolve("a.csv"), text);
     }
