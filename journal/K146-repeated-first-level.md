@@ -11,6 +11,7 @@ are refused if a line below the header, or one above it with an empty first fiel
 
 **Failed attempt.** That refusal at first hid a row without values below the levels. The levels may now end above such a row.
 
-**Cost and limits.** A refused file needs one header line. Repeated names that no line distinguishes are read by position, and so is a file for a dataset that has already recorded `w,w,h`.
+**Cost and limits.** A refused file needs one header line. Repeated names that no line distinguishes are read by position. A dataset that has already recorded `w,w,h` checks only the order of
+the first level, because it does not know the second. [K154](K154-header-variants.md) added further forms.
 
 **Test.** `HeaderLevelsTest`.
