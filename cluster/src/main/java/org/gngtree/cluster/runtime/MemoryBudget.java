@@ -62,6 +62,10 @@ public final class MemoryBudget {
         return getState(pool).limitBytes;
     }
 
+    synchronized long getReservedBytes(MemoryPool pool) {
+        return getState(pool).reservedBytes;
+    }
+
     /** Returns how many bytes {@link MemoryPool#SHARD_CACHE} may hold now. */
     public synchronized long getShardCacheCapacity() {
         PoolState cache = getState(MemoryPool.SHARD_CACHE);

@@ -7,7 +7,7 @@ import org.gngtree.api.ErrorCode;
 
 /**
  * Counts the heap that one request holds, in a single reservation that keeps its largest size until {@link #retainBytes}.
- * A request of {@link MemoryPool#SMALL_REQUESTS} that outgrows 1/128 of that pool moves to
+ * A request of {@link MemoryPool#SMALL_REQUESTS} that outgrows its share of that pool moves to
  * {@link MemoryPool#BATCH_REQUESTS}, and from there to {@link MemoryPool#LARGE_REQUESTS}, so requests compete only with
  * those of a similar size. Thread-safe.
  */
@@ -16,6 +16,9 @@ public final class RequestMemory implements AutoCloseable {
     public static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
     private static final int MIN_SMALL_REQUEST_COUNT = 128;
+
+    /** The remaining half of the pool holds 256 requests of this share, which is the HTTP server's limit of concurrent queries. */
+    private static final int HALF_FULL_SMALL_REQUEST_COUNT = 512;
 
     private static final long MAX_BATCH_BYTES = 48 << 20;
 
@@ -155,8 +158,13 @@ public final class RequestMemory implements AutoCloseable {
         if ((isSmall || pool == MemoryPool.BATCH_REQUESTS) && totalBytes > MAX_BATCH_BYTES) {
             return MemoryPool.LARGE_REQUESTS;
         }
-        return isSmall && totalBytes > budget.getLimitBytes(pool) / MIN_SMALL_REQUEST_COUNT
-                ? MemoryPool.BATCH_REQUESTS
-                : pool;
+        return isSmall && totalBytes > computeMaxSmallBytes() ? MemoryPool.BATCH_REQUESTS : pool;
+    }
+
+    /** The share falls once the pool is half full, so that running and queued queries cannot fill it. */
+    private long computeMaxSmallBytes() {
+        long limitBytes = budget.getLimitBytes(MemoryPool.SMALL_REQUESTS);
+        boolean isHalfFull = budget.getReservedBytes(MemoryPool.SMALL_REQUESTS) >= limitBytes / 2;
+        return limitBytes / (isHalfFull ? HALF_FULL_SMALL_REQUEST_COUNT : MIN_SMALL_REQUEST_COUNT);
     }
 }

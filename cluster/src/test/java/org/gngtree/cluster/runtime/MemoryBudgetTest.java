@@ -17,6 +17,8 @@ import org.gngtree.cluster.system.SystemScheduler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MemoryBudgetTest {
@@ -175,6 +177,22 @@ class MemoryBudgetTest {
 
         assertThatThrownBy(() -> memory.addBytes(1)).hasMessage("the request has ended");
         assertThat(listReservedBytes()).isEmpty();
+    }
+
+    /** The counts are the HTTP server's limits. A kNN query reserves its answer before it waits for its admission. */
+    @ParameterizedTest
+    @ValueSource(longs = {128 << 10, 256 << 10, 500 << 10})
+    void concurrentQueriesLeaveMemoryForAdministrativeRequests(long answerBytes) {
+        for (int index = 0; index < 256; index++) {
+            RequestMemory query = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS);
+            query.addBytes(1024);
+            query.reserveAhead(answerBytes, Duration.ZERO);
+        }
+        for (int index = 0; index < 128; index++) {
+            new RequestMemory(budget, MemoryPool.SMALL_REQUESTS).addBytes(1024);
+        }
+
+        assertThat(budget.listUsage()).allMatch(usage -> usage.refusalCount() == 0);
     }
 
     @Test
