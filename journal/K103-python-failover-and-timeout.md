@@ -9,4 +9,4 @@ Found by an independent model tester (clients).
 
 **Cost.** An attempt gets at least 2 s, so that `timeout=0` still reads the state once.
 
-**Tests.** `test_failover.py`.
+**Tests.** `test_failover.py`. It checks the end of the retries and the limit of an attempt separately, because the error is the same without either, only later.

@@ -10,4 +10,4 @@
 
 **Cost.** Runs are 6% smaller at dimension 64 (calculated).
 
-**Test.** `SmallHeapTest.sortRunsAreSizedWithTheIdsOfTheirRows`.
+**Tests.** `SmallHeapTest.sortRunsAreSizedWithTheIdsOfTheirRows` and `partitionThatExceedsASlotReservesItsSize`.

@@ -11,4 +11,5 @@ has joined since or an old version is repaired, reserves its true size, and so r
 
 **Cost.** One small worker makes the shards of the whole cluster smaller. The catalog has a further optional field per member.
 
-**Test.** `SmallHeapTest.shardsAreSizedForTheWorkerAndNotForALargerLeader`, which is deterministic.
+**Tests.** `SmallHeapTest.shardsAreSizedForTheWorkerAndNotForALargerLeader`, and `shardThatWasSizedForALargerHeapReservesItsSize`, which restarts the worker with a smaller heap
+once the build has chosen its shard size. Both are deterministic.

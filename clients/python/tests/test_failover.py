@@ -1,10 +1,38 @@
 """Endpoints that cannot serve a request, and the timeout of a wait."""
 
 import socket
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 import gngtree
+
+
+@contextmanager
+def run_leaderless_node(reply_delay):
+    """Yields the endpoint of a node that answers probes, and the other paths, which get 503 after `reply_delay` s."""
+    refused_paths = []
+    is_stopped = threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            if self.path == "/v1/node":
+                self.send_response(200)
+                self.send_header("Content-Length", "0")
+                self.end_headers()
+            elif not is_stopped.wait(reply_delay):
+                refused_paths.append(self.path)
+                self.send_error(503)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", refused_paths
+        finally:
+            is_stopped.set()
+            server.shutdown()
 
 
 def test_endpoint_with_a_wrong_certificate_is_left(cluster):
@@ -31,3 +59,19 @@ def test_wait_for_build_times_out_while_no_node_replies():
 
         with pytest.raises(TimeoutError, match="the state of build 1 is unknown"):
             client.wait_for_build(1, timeout=0.1)
+
+
+def test_wait_for_build_starts_no_retry_after_its_timeout():
+    with run_leaderless_node(reply_delay=0) as (endpoint, refused_paths):
+        with gngtree.Client(endpoint, retry_timeout=10) as client, pytest.raises(TimeoutError):
+            client.wait_for_build(1, timeout=0)
+
+        assert len(refused_paths) <= 1
+
+
+def test_wait_for_build_ends_an_attempt_while_the_node_answers_probes():
+    with run_leaderless_node(reply_delay=30) as (endpoint, refused_paths):
+        with gngtree.Client(endpoint, retry_timeout=0) as client, pytest.raises(TimeoutError):
+            client.wait_for_build(1, timeout=0)
+
+        assert not refused_paths

@@ -10,8 +10,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.api.Answer;
@@ -24,6 +26,8 @@ import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BuildCommands;
+import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.node.ClusterNode;
@@ -58,6 +62,9 @@ class SmallHeapTest {
 
     /** Null for the heap of the workers. */
     private @Nullable Long coordinatorHeapBytes;
+
+    /** Replaces the cluster's heap size in the workers that start afterwards. */
+    private @Nullable Long workerHeapBytes;
 
     @Test
     void answersQueriesThatNeedMoreIndexesThanFit() {
@@ -189,6 +196,59 @@ class SmallHeapTest {
         });
     }
 
+    /** The worker restarts with a smaller heap between the choice of the shard size and its first shard. */
+    @Test
+    void shardThatWasSizedForALargerHeapReservesItsSize() {
+        ScriptedCluster scripted = createCluster(1, 8 * HEAP_BYTES);
+        SimulatedNode worker = scripted.cluster.getNode("worker-0");
+        scripted.cluster.addListener(new ClusterListener() {
+            @Override
+            public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+                if (committed && command instanceof BuildCommands.StartBuild) {
+                    worker.getMachine().killProcess();
+                }
+            }
+        });
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(5 * TENTH_HEAP_ROW_COUNT);
+            long buildId = submitBuild(scripted, 1, null);
+            while (worker.getMachine().getProcess().isAlive()) {
+                scripted.client.sleep(Duration.ofMillis(10));
+            }
+            budgets.clear();
+            peakBytesByPool.clear();
+            workerHeapBytes = HEAP_BYTES / 2;
+
+            scripted.cluster.startNode(worker);
+            awaitCommit(scripted, buildId);
+
+            assertThat(peakBytesByPool.get("build_tasks"))
+                    .isGreaterThan(budgets.getFirst().getLimitBytes(MemoryPool.BUILD_TASKS));
+        });
+    }
+
+    /** Each chunk is one partition, whose sort needs more than one of the two slots of 512 KiB. */
+    @Test
+    void partitionThatExceedsASlotReservesItsSize() {
+        int dimension = 256;
+        int chunkRowCount = 600;
+        ClusterSettings settings = createSettings(
+                1, 8 * HEAP_BYTES, chunkRowCount * (dimension * Float.BYTES + Long.BYTES + Integer.BYTES));
+        ScriptedCluster scripted = new ScriptedCluster(this::startNode, createShape(settings), dimension);
+        Set<Long> observedBytes = new TreeSet<>();
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(8 * chunkRowCount);
+            long buildId = scripted.builds.submitBuild(scripted.dataset, new BuildRequest(1L, 1, LEAF_SIZE));
+            while (scripted.cluster.getCommittedCatalog().isOwnerActive(buildId)) {
+                scripted.client.sleep(Duration.ofNanos(100_000));
+                budgets.forEach(budget -> observedBytes.add(getReservedBytes(budget, "sorts")));
+            }
+            awaitCommit(scripted, buildId);
+        });
+
+        assertThat(observedBytes).contains(BuildSizing.estimateEncodedBytes(chunkRowCount, dimension));
+    }
+
     /** A row of two values takes three times their size in a sort. */
     @Test
     void sortRunsAreSizedWithTheIdsOfTheirRows() {
@@ -274,8 +334,12 @@ class SmallHeapTest {
     }
 
     private static long getResidentBytes(MemoryBudget budget) {
+        return getReservedBytes(budget, "shard_cache");
+    }
+
+    private static long getReservedBytes(MemoryBudget budget, String poolName) {
         return budget.listUsage().stream()
-                .filter(usage -> usage.poolName().equals("shard_cache"))
+                .filter(usage -> usage.poolName().equals(poolName))
                 .mapToLong(MemoryBudget.Usage::reservedBytes)
                 .sum();
     }
@@ -317,11 +381,15 @@ class SmallHeapTest {
     }
 
     private static ClusterSettings createSettings(int workerCount, long heapBytes) {
+        return createSettings(workerCount, heapBytes, 64 << 10);
+    }
+
+    private static ClusterSettings createSettings(int workerCount, long heapBytes, int maxChunkBytes) {
         return new ClusterSettings(
                 List.of("coordinator-0"),
                 workerCount,
                 heapBytes,
-                64 << 10,
+                maxChunkBytes,
                 heapBytes / 32,
                 2 << 10,
                 8,
@@ -329,12 +397,19 @@ class SmallHeapTest {
                 Duration.ofHours(6));
     }
 
+    private static ClusterShape createShape(ClusterSettings settings) {
+        return new ClusterShape(
+                1,
+                settings.initialWorkerCount(),
+                1,
+                1_000_000,
+                new Machine.Hardware(1, 1_000_000, 1_000_000),
+                settings);
+    }
+
     private ScriptedCluster createCluster(int workerCount, long heapBytes) {
-        ClusterSettings settings = createSettings(workerCount, heapBytes);
-        ScriptedCluster scripted = new ScriptedCluster(
-                this::startNode,
-                new ClusterShape(
-                        1, workerCount, 1, 1_000_000, new Machine.Hardware(1, 1_000_000, 1_000_000), settings));
+        ScriptedCluster scripted =
+                new ScriptedCluster(this::startNode, createShape(createSettings(workerCount, heapBytes)));
         scripted.cluster.addListener(new ClusterListener() {
             @Override
             public void observeMessage(
@@ -348,11 +423,10 @@ class SmallHeapTest {
 
     private ClusterApi startNode(
             NodeDescriptor descriptor, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
+        Long heapBytes = log == null ? workerHeapBytes : coordinatorHeapBytes;
         ClusterNode node = new ClusterNode(
                 descriptor,
-                log == null || coordinatorHeapBytes == null
-                        ? settings
-                        : createSettings(settings.initialWorkerCount(), coordinatorHeapBytes),
+                heapBytes == null ? settings : createSettings(settings.initialWorkerCount(), heapBytes),
                 new NodeRuntime(runtime.scheduler(), runtime.transport(), recordOpenedFiles(runtime.disk())),
                 log);
         budgets.add(node.getMemoryBudget());
