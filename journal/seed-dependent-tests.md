@@ -10,7 +10,9 @@ Any change of the cluster shifts the simulator's random sequence, so a test that
 | Each of the 20 pairs in turn | 5.0 to 6.2 | 1 of 20 |
 | The same, with rows from their own generator | 5.2 to 5.6 | 0 of 21 |
 
-The limit is unchanged. It now applies to the mean over all workers, so one pair may exceed it. The pairs are paused, and one of them then loses its power, which must add no call to the same queries.
+The mean alone lets one pair exceed the limit, so the class has both tests. `queriesSpreadOverManySubstitutesAndAddFewCalls` is the first row, with its rows and its limit; it made 248 of the 300 permitted calls
+when it was restored, and still depends on the sequence. `lossOfEachPairAddsFewCallsOnAverage` is the last row. Its pairs are paused, and one of them then loses its power, which must add no call to the same queries.
+In both, no counted call may go to a lost worker: the calls read rows from live ones.
 
 **`HungDiskTest`** slowed a disk a million times, and waited an hour after restoring it. An operation keeps the delay that it has drawn, which in 1 of 100 draws can reach 6 hours. That
 fits the one failure that was seen; 60 other seeds did not repeat it. The disk now blocks until the test resumes it, and the hour's wait is gone. 100 seeds pass for each of its two tests.

@@ -38,7 +38,21 @@ class WorkerLossTest {
 
     @Test
     void queriesSpreadOverManySubstitutesAndAddFewCalls() {
-        runAfterFirstBuild(() -> {
+        runAfterFirstBuild(scripted.importer, () -> {
+            cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
+
+            cutPower();
+            sendQueries(QueryPlan.FanOut.DIRECT, 0, QUERY_COUNT);
+
+            assertThat(countRowCalls(0, QUERY_COUNT)).isLessThanOrEqualTo(6 * QUERY_COUNT);
+            sendQueries(QueryPlan.FanOut.RELAY, 0, QUERY_COUNT);
+        });
+    }
+
+    @Test
+    void lossOfEachPairAddsFewCallsOnAverage() {
+        // The row calls of a query depend on the data.
+        runAfterFirstBuild(new Importer(cluster, scripted.dataset, new SimulationRandom(1)), () -> {
             cluster.listNodes(SimulatedNode::isWorker).forEach(this::checkSecondReplicas);
 
             // The calls for one pair depend on which shards it has built, so each worker is lost once.
@@ -47,7 +61,7 @@ class WorkerLossTest {
                 List<String> pair = listPair(index);
                 pair.forEach(
                         name -> cluster.getNode(name).getMachine().getProcess().pauseProcess());
-                callCounts[index] = countRowCalls(index);
+                callCounts[index] = countRowCalls(index * QUERIES_PER_PAIR, QUERIES_PER_PAIR);
                 pair.forEach(
                         name -> cluster.getNode(name).getMachine().getProcess().resumeProcess());
             }
@@ -55,14 +69,15 @@ class WorkerLossTest {
 
             cutPower();
             sendQueries(QueryPlan.FanOut.DIRECT, 0, QUERY_COUNT);
-            assertThat(countRowCalls(LOST_PAIR_INDEX)).isLessThanOrEqualTo(callCounts[LOST_PAIR_INDEX]);
+            assertThat(countRowCalls(LOST_PAIR_INDEX * QUERIES_PER_PAIR, QUERIES_PER_PAIR))
+                    .isLessThanOrEqualTo(callCounts[LOST_PAIR_INDEX]);
             sendQueries(QueryPlan.FanOut.RELAY, 0, QUERY_COUNT);
         });
     }
 
     @Test
     void buildRepeatsOnlyTheUnfinishedShards() {
-        runAfterFirstBuild(() -> {
+        runAfterFirstBuild(scripted.importer, () -> {
             int shardCount = scenario.getVersion().shardCount();
             Map<String, Integer> healthyBytes = sumShuffleBytes();
             messages.clear();
@@ -78,20 +93,19 @@ class WorkerLossTest {
         });
     }
 
-    private void runAfterFirstBuild(Runnable checks) {
+    private void runAfterFirstBuild(Importer importer, Runnable checks) {
         cluster.addListener(new ClusterListener() {
             @Override
             public void observeMessage(
                     SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
-                messages.add(new Message(source.getName(), method, reply, size));
+                messages.add(new Message(source.getName(), target, method, reply, size));
                 if (reply && method.equals("build.shard") && --remainingShardCount == 0) {
                     cutPower();
                 }
             }
         });
         scripted.runScenario(() -> {
-            // The row calls of a query depend on the data.
-            new Importer(cluster, scripted.dataset, new SimulationRandom(1)).uploadDistinctRows(ROW_COUNT);
+            importer.uploadDistinctRows(ROW_COUNT);
             scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
             assertThat(scenario.getVersion().shardCount()).isGreaterThan(6 * WORKER_COUNT);
             checks.run();
@@ -99,12 +113,14 @@ class WorkerLossTest {
     }
 
     /** Waits until the leader has noticed the loss, and returns the row calls of the queries. */
-    private int countRowCalls(int pairIndex) {
+    private int countRowCalls(int firstId, int queryCount) {
         scripted.client.sleep(Duration.ofSeconds(10));
         messages.clear();
-        sendQueries(QueryPlan.FanOut.DIRECT, pairIndex * QUERIES_PER_PAIR, QUERIES_PER_PAIR);
+        sendQueries(QueryPlan.FanOut.DIRECT, firstId, queryCount);
         List<Message> calls = listMessages("rows.measure", /* isReply= */ false);
         assertThat(calls).isNotEmpty().allMatch(message -> message.source.equals("coordinator-0"));
+        assertThat(calls)
+                .allMatch(message -> message.target.getMachine().getProcess().isRunning());
         return calls.size();
     }
 
@@ -151,5 +167,5 @@ class WorkerLossTest {
         return counts.values().stream().mapToInt(Integer::intValue).sum();
     }
 
-    private record Message(String source, String method, boolean isReply, int size) {}
+    private record Message(String source, SimulatedNode target, String method, boolean isReply, int size) {}
 }
