@@ -13,6 +13,7 @@ import org.gngtree.api.ScheduleRequest;
 import org.gngtree.api.ScheduleStatus;
 import org.gngtree.cluster.catalog.Command;
 import org.gngtree.cluster.catalog.ScheduleCommands;
+import org.gngtree.simulation.check.ClockPollMonitor;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -128,6 +129,28 @@ class ScheduleTest {
             }
             cluster.getNodes().forEach(node -> node.getMachine().setWallClockOffset(0));
             assertCommittedRuns(dueTime, dueTime.plus(PERIOD));
+        });
+    }
+
+    /** Five of the eight nodes are a majority, and three clocks move its median. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true", "8, true"})
+    void monitorPermitsAnEarlyRunOnlyWhileEnoughClocksAreAhead(int clockCount, boolean isPermitted) {
+        ClockPollMonitor monitor = new ClockPollMonitor(cluster);
+        cluster.addListener(monitor);
+        runWithSchedule(dueTime -> {
+            List<SimulatedNode> nodes = cluster.getNodes().reversed().subList(0, clockCount);
+            nodes.forEach(node -> node.getMachine().setWallClockOffset(PERIOD.toMillis()));
+            boolean hasReachedTime = false;
+            for (int index = 0; index < 50; index++) {
+                scripted.client.sleep(Duration.ofMillis(100));
+                hasReachedTime |= monitor.hasReachedTime(getLeader(), dueTime);
+            }
+            assertThat(hasReachedTime).isEqualTo(isPermitted);
+
+            nodes.forEach(node -> node.getMachine().setWallClockOffset(0));
+            scripted.client.sleep(Duration.ofSeconds(5));
+            assertThat(monitor.hasReachedTime(getLeader(), dueTime)).isFalse();
         });
     }
 

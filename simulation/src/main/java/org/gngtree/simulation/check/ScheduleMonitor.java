@@ -19,7 +19,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 
 /**
  * Watches the committed log for the builds that a schedule queues, and checks that each due time has at most one, and none
- * before a node's clock has reached it. A build that preceded its due time on the true clock does not count if it has
+ * before the median clock has reached it. A build that preceded its due time on the true clock does not count if it has
  * failed, or lacks a later change of the rows.
  */
 public final class ScheduleMonitor implements ClusterListener {
@@ -27,6 +27,7 @@ public final class ScheduleMonitor implements ClusterListener {
     private final BuildHistory buildHistory;
     private final DatasetHistory dataset;
     private final BuildRequest request;
+    private final ClockPollMonitor clockPolls;
     private final List<Instant> dueTimes = new ArrayList<>();
     private final Set<Instant> earlyDueTimes = new HashSet<>();
     private long lastRunBuildId;
@@ -39,6 +40,7 @@ public final class ScheduleMonitor implements ClusterListener {
         this.buildHistory = buildHistory;
         this.dataset = dataset;
         this.request = request;
+        clockPolls = new ClockPollMonitor(cluster);
         this.lastId = cluster.getCommittedCatalog().lastId();
     }
 
@@ -48,18 +50,20 @@ public final class ScheduleMonitor implements ClusterListener {
     }
 
     @Override
+    public void observeMessage(SimulatedNode source, SimulatedNode target, String method, boolean reply, int size) {
+        clockPolls.observeMessage(source, target, method, reply, size);
+    }
+
+    @Override
     public void observeCommand(SimulatedNode leader, Command command, boolean committed) {
+        if (!committed) {
+            checkProposal(leader, command);
+        }
         Catalog catalog = cluster.getCommittedCatalog();
         if (catalog.lastId() > lastId
                 && command instanceof ScheduleCommands.AdvanceSchedule advance
                 && advance.dataset().equals(dataset.getName())) {
             Instant dueTime = Instant.ofEpochMilli(Objects.requireNonNull(advance.dueEpochMillis()));
-            cluster.getTrace()
-                    .require(
-                            cluster.getNodes().stream()
-                                    .anyMatch(node -> node.getMachine().getMaxEpochMillis() >= dueTime.toEpochMilli()),
-                            "schedule-once",
-                            () -> advance + " precedes its due time on every node's clock");
             cluster.getTrace()
                     .require(
                             !dueTimes.contains(dueTime)
@@ -79,6 +83,18 @@ public final class ScheduleMonitor implements ClusterListener {
             cluster.getTrace().incrementCounter("scheduled builds");
         }
         lastId = catalog.lastId();
+    }
+
+    private void checkProposal(SimulatedNode leader, Command command) {
+        if (command instanceof ScheduleCommands.AdvanceSchedule advance
+                && advance.dataset().equals(dataset.getName())
+                && advance.dueEpochMillis() instanceof Long dueEpochMillis) {
+            cluster.getTrace()
+                    .require(
+                            clockPolls.hasReachedTime(leader, Instant.ofEpochMilli(dueEpochMillis)),
+                            "schedule-once",
+                            () -> advance + " precedes its due time on the median clock of " + leader.getName());
+        }
     }
 
     private boolean isLastRunOutdated(Catalog catalog) {

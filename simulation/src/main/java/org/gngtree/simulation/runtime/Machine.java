@@ -14,7 +14,6 @@ public final class Machine {
     private SimulatedProcess process;
     private boolean poweredOn = true;
     private long wallClockOffsetMillis;
-    private long maxWallClockOffsetMillis;
     private CompletableFuture<Void> diskResponse = CompletableFuture.completedFuture(null);
     private int diskSlowdown = 1;
     private int searchSlowdown = 1;
@@ -78,12 +77,6 @@ public final class Machine {
 
     public void setWallClockOffset(long offsetMillis) {
         wallClockOffsetMillis = offsetMillis;
-        maxWallClockOffsetMillis = Math.max(maxWallClockOffsetMillis, offsetMillis);
-    }
-
-    /** Returns what the wall clock would read if it had kept the highest offset that it has had. */
-    public long getMaxEpochMillis() {
-        return getEpochMillis() - wallClockOffsetMillis + maxWallClockOffsetMillis;
     }
 
     /** Multiplies the duration of disk work and of fsync by {@code factor}. */
