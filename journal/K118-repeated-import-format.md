@@ -10,7 +10,7 @@ The idempotency key covers the column names and the list of files.
 
 **Fix.** With the same key, the repetition compares only fingerprints. For another key, the reply that opens the import lists the unacknowledged imports
 that added one of its fingerprints. A chunk's name starts with the id of its import, so catalogs of earlier releases have that information too.
-`InterruptedImports` reports a repetition if one of them has the same contents and a common path. If it shares only some files, a repetition cannot be told
+`InterruptedImports` reports a repetition if one of them has the same contents; at first it also required a common path ([K158](K158-repeated-import-path.md)). If it shares only some files, a repetition cannot be told
 from a new command, which is refused. That also covers a directory that gained a file before the repetition, which used to duplicate the others.
 
 **Rejected.** Computing the old key needs the old readers. Acknowledging the earlier import with the refusal would let a retry loop append the rows.

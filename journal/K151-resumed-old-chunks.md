@@ -6,8 +6,9 @@
 
 **Cause.** The idempotency key did not depend on the readers, so the chunks of the old ones counted as stored.
 
-**Fix.** The key contains a reader version. An import that an earlier release has committed is still recognized, by [its fingerprints](K118-repeated-import-format.md).
+**Fix.** The opening request has a reader version, and aborts an open import with another one. At first the key contained that version, which caused
+[K156](K156-mixed-release-repetition.md). An import that an earlier release has committed is still recognized, by [its fingerprints](K118-repeated-import-format.md).
 
-**Cost.** Such an import is sent again in full, and the old one holds its space until it is aborted or expires.
+**Cost.** Such an import is sent again in full.
 
-**Test.** `RepeatedImportIT.openImportOfAnEarlierReleaseIsNotResumed`. `keyDependsOnlyOnTheCommandAndTheContents` expects the new key.
+**Test.** `RepeatedImportIT.openImportOfAnEarlierReleaseIsNotResumed`.

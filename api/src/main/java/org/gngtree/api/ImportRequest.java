@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the names of the axes. Names that the dataset has recorded in another order are refused.
  * @param normalized whether the client scales every row to length 1. All imports of a dataset must agree.
  * @param resumable if false, the cluster aborts the import after {@link #IDLE_TIMEOUT}; the default is true
+ * @param readerVersion identifies how the client turns files into rows. An open import with another value is aborted if
+ *     it has the same key or one of the fingerprints. A client that sends one must acknowledge its commits and
+ *     check {@link ImportSession#unacknowledgedImports}.
  */
 public record ImportRequest(
         int dimension,
@@ -25,7 +28,8 @@ public record ImportRequest(
         @Nullable Boolean allowDuplicates,
         @Nullable List<String> columnNames,
         @Nullable Boolean normalized,
-        @Nullable Boolean resumable) {
+        @Nullable Boolean resumable,
+        @Nullable Integer readerVersion) {
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
     public static final int MAX_JSON_BYTES = 32 << 20;
@@ -51,6 +55,27 @@ public record ImportRequest(
         this(dimension, expectedRowCount, labelled, fingerprints, allowDuplicates, null, null, null);
     }
 
+    public ImportRequest(
+            int dimension,
+            long expectedRowCount,
+            @Nullable Boolean labelled,
+            @Nullable Map<String, String> fingerprints,
+            @Nullable Boolean allowDuplicates,
+            @Nullable List<String> columnNames,
+            @Nullable Boolean normalized,
+            @Nullable Boolean resumable) {
+        this(
+                dimension,
+                expectedRowCount,
+                labelled,
+                fingerprints,
+                allowDuplicates,
+                columnNames,
+                normalized,
+                resumable,
+                null);
+    }
+
     public ImportRequest withSchema(List<String> newColumnNames, boolean isNormalized) {
         return new ImportRequest(
                 dimension,
@@ -60,7 +85,8 @@ public record ImportRequest(
                 allowDuplicates,
                 newColumnNames,
                 isNormalized,
-                resumable);
+                resumable,
+                readerVersion);
     }
 
     public ImportRequest withResumable(boolean isResumable) {
@@ -72,6 +98,20 @@ public record ImportRequest(
                 allowDuplicates,
                 columnNames,
                 normalized,
-                isResumable);
+                isResumable,
+                readerVersion);
+    }
+
+    public ImportRequest withReaderVersion(int newReaderVersion) {
+        return new ImportRequest(
+                dimension,
+                expectedRowCount,
+                labelled,
+                fingerprints,
+                allowDuplicates,
+                columnNames,
+                normalized,
+                resumable,
+                newReaderVersion);
     }
 }

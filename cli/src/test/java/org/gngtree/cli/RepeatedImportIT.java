@@ -4,79 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
-import org.gngtree.cli.console.Console;
-import org.gngtree.cli.ingest.FileImport;
-import org.gngtree.client.ClientOptions;
 import org.gngtree.client.GngTreeClient;
-import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.storage.ContentDigest;
-import org.gngtree.formats.storage.InputFile;
-import org.gngtree.formats.storage.LocalFile;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeated import into a real cluster neither duplicates rows nor keeps those of a changed file. */
-class RepeatedImportIT {
-    @TempDir
-    static Path root;
-
-    private static Launcher launcher;
-    private static String endpoint;
-
-    private final String dataset = "d" + UUID.randomUUID();
-    private final Path directory = root.resolve(dataset);
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        launcher = Launcher.create(root).withVariable("GNGTREE_IMPORT_SOURCES", root.toString());
-        endpoint = launcher.runCommand(
-                        "cluster",
-                        "start",
-                        "--directory",
-                        root.resolve("cluster"),
-                        "--coordinators=1",
-                        "--workers=1",
-                        "--json")
-                .parseJson()
-                .get("endpoints")
-                .get(0)
-                .asString();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        launcher.runCommand("cluster", "stop", "--directory", root.resolve("cluster"))
-                .assertSuccess();
-    }
-
-    @BeforeEach
-    void createDirectory() throws IOException {
-        Files.createDirectory(directory);
-    }
-
+class RepeatedImportIT extends ImportFixture {
     @Test
     void arrayWithoutRowsDoesNotMakeARepetitionAppend() throws IOException {
         Path rows = writeFile("1.csv", "1.5,2.5\n");
@@ -180,12 +127,12 @@ class RepeatedImportIT {
 
             assertRowCount(result, 2);
             assertThat(result.err()).doesNotContain("resuming");
-            assertThat(client.beginImport(dataset, request, key).open()).isTrue();
-            client.abortImport(importId);
+            assertThat(client.getRow(dataset, 1).vector()).containsExactly(1.5f, 2.5f);
+            assertThatThrownBy(() -> client.commitImport(importId, 1)).hasMessageContaining("aborted");
         }
     }
 
-    /** A later release with the same readers must find the interrupted imports of this one. */
+    /** The key is that of releases 0.2.0 and 0.3.0, whose interrupted imports a later release must find. */
     @Test
     void keyDependsOnlyOnTheCommandAndTheContents() throws IOException {
         writeFile("mount/1.csv", "1.5,2.5\n");
@@ -200,7 +147,7 @@ class RepeatedImportIT {
                             .formatted(file, fingerprint));
             ImportRequest request = new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true);
 
-            assertThat(client.beginImport(dataset, request, key + "-r1-0").unacknowledged())
+            assertThat(client.beginImport(dataset, request, key + "-0").unacknowledged())
                     .isTrue();
         }
     }
@@ -535,25 +482,6 @@ class RepeatedImportIT {
         runImport(writeFile("2.csv", "1700000000\n")).assertFailure("--allow-rounding");
     }
 
-    /** Leaves the state of a command that was killed after its commit. */
-    private void importWithoutAcknowledgement(Path... paths) throws IOException {
-        List<InputFile> inputs = new ArrayList<>();
-        for (Path path : paths) {
-            inputs.add(LocalFile.describeFile(path));
-        }
-        Console console =
-                new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
-        try (GngTreeClient client = createClient()) {
-            new FileImport(client, console, new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false))
-                    .importFiles(inputs);
-        }
-    }
-
-    private Path setLink(String name, String target) throws IOException {
-        Files.deleteIfExists(directory.resolve(name));
-        return Files.createSymbolicLink(directory.resolve(name), Path.of(target));
-    }
-
     private static String formatRows(int firstRow, int endRow) {
         return IntStream.range(firstRow, endRow)
                 .mapToObj(row -> row + ".5,0.25\n")
@@ -562,34 +490,5 @@ class RepeatedImportIT {
 
     private Path writeEmptyArray() throws IOException {
         return Files.write(directory.resolve("2.fbin"), new byte[] {0, 0, 0, 0, 2, 0, 0, 0});
-    }
-
-    private Path writeFile(String name, String text) throws IOException {
-        Files.createDirectories(directory.resolve(name).getParent());
-        return Files.writeString(directory.resolve(name), text);
-    }
-
-    private CommandResult importNewFiles(Object... options) {
-        return runImport(Stream.concat(Stream.of(directory, "--skip-imported"), Arrays.stream(options))
-                .toArray());
-    }
-
-    private CommandResult runImport(Object... arguments) {
-        return runCommand("import", arguments);
-    }
-
-    private CommandResult runCommand(String command, Object... arguments) {
-        return CommandResult.runInProcess(Stream.concat(
-                        Stream.of("dataset", command, dataset, "--json", "--endpoint", endpoint),
-                        Arrays.stream(arguments))
-                .toArray());
-    }
-
-    private static void assertRowCount(CommandResult result, long expectedCount) {
-        assertThat(result.parseJson().get("row_count").asLong()).isEqualTo(expectedCount);
-    }
-
-    private static GngTreeClient createClient() {
-        return new GngTreeClient(ClientOptions.create(List.of(endpoint)));
     }
 }

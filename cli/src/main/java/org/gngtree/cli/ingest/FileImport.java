@@ -37,7 +37,10 @@ public final class FileImport {
     private static final Set<ErrorCode> FINAL_ERROR_CODES =
             Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.CONFLICT, ErrorCode.REQUEST_TOO_LARGE);
 
-    /** Raise this when a release reads any file differently, so that it resumes no import of an earlier release. */
+    /**
+     * Raise this when a release reads any file differently, so that it resumes no import of an earlier release. It is no
+     * part of the idempotency key, which all releases must share.
+     */
     private static final int READER_VERSION = 1;
 
     private final GngTreeClient client;
@@ -243,13 +246,13 @@ public final class FileImport {
         // A link may have another target later or on another machine, so the dataset records targets and the key has
         // none.
         Map<String, String> fingerprints = nameFingerprints(files, fileFingerprints, InputFile::getRealLocation);
-        ImportRequest request = createRequest(files, fingerprints);
+        ImportRequest request = createRequest(files, fingerprints).withReaderVersion(READER_VERSION);
         String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(
                 createRequest(files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation))));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.
         for (int attempt = 0; ; attempt++) {
-            String key = keyPrefix + "-r" + READER_VERSION + "-" + attempt;
-            Supplier<ImportSession> readSession = () -> client.beginImport(settings.dataset(), request, key);
+            String key = keyPrefix + "-" + attempt;
+            Supplier<ImportSession> readSession = () -> beginImport(request, key);
             ImportSession session = readSession.get();
             if (session.open()) {
                 Optional<Result> repetition = findRepetition(session, files, fileFingerprints);
@@ -278,18 +281,34 @@ public final class FileImport {
         }
     }
 
+    private ImportSession beginImport(ImportRequest request, String key) {
+        try {
+            return client.beginImport(settings.dataset(), request, key);
+        } catch (ApiException failure) {
+            if (failure.getCode() != ErrorCode.INVALID_REQUEST
+                    || !String.valueOf(failure.getMessage()).contains("reader_version")) {
+                throw failure;
+            }
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the cluster runs a release before 0.4.0, with which a repeated import could duplicate rows;"
+                            + " upgrade the cluster, or import with the command of its release",
+                    failure);
+        }
+    }
+
     /** Aborts the open {@code session} if an interrupted command with another key has committed some of {@code files}. */
     private Optional<Result> findRepetition(ImportSession session, VectorFiles files, FileFingerprints fingerprints)
             throws IOException {
         InterruptedImports interrupted =
                 new InterruptedImports(session.unacknowledgedImports(), files.getFiles(), fingerprints);
+        Optional<ImportSession.UnacknowledgedImport> match = interrupted.findRepeatedImport();
         Optional<IOException> refusal = interrupted.findRefusal();
-        if (refusal.isEmpty()) {
+        if (match.isEmpty() && refusal.isEmpty()) {
             return Optional.empty();
         }
         client.abortImport(session.id());
-        ImportSession.UnacknowledgedImport repeated =
-                interrupted.findRepeatedImport().orElseThrow(refusal::get);
+        ImportSession.UnacknowledgedImport repeated = match.orElseThrow(refusal::get);
         return Optional.of(reportRepetition(
                 client.getDataset(settings.dataset()),
                 repeated.id(),

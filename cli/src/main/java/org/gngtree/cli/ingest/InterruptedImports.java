@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.api.ImportSession.UnacknowledgedImport;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.formats.VectorFile;
@@ -13,15 +14,15 @@ import org.gngtree.formats.storage.InputFile;
 
 /**
  * Compares a command with committed imports that have another idempotency key and were never acknowledged. An earlier
- * release derives another key from the same command if it finds other column names or files. See
- * journal/K118-repeated-import-format.md.
+ * release derives another key from the same command if it finds other column names or files, or resolves a path
+ * differently. See journal/K118-repeated-import-format.md and journal/K158-repeated-import-path.md.
  */
 final class InterruptedImports {
     private final List<UnacknowledgedImport> imports;
     private final List<InputFile> inputs;
     private final FileFingerprints fingerprints;
 
-    private record NamedContents(String name, String fingerprint) {}
+    private record NamedContents(String baseName, String fingerprint) {}
 
     InterruptedImports(List<UnacknowledgedImport> imports, List<VectorFile> files, FileFingerprints fingerprints) {
         this.imports = imports;
@@ -29,7 +30,7 @@ final class InterruptedImports {
         this.fingerprints = fingerprints;
     }
 
-    /** Returns an import with the command's contents and no others, and with at least one of its paths. */
+    /** Returns an import with the command's contents and no others, under any paths. */
     Optional<UnacknowledgedImport> findRepeatedImport() {
         Set<String> expectedFingerprints =
                 inputs.stream().map(fingerprints::getFingerprint).collect(Collectors.toSet());
@@ -39,8 +40,7 @@ final class InterruptedImports {
                         && earlier.files().stream()
                                 .map(ImportedFile::fingerprint)
                                 .collect(Collectors.toSet())
-                                .equals(expectedFingerprints)
-                        && findSharedInput(earlier).isPresent())
+                                .equals(expectedFingerprints))
                 .findFirst();
     }
 
@@ -61,18 +61,28 @@ final class InterruptedImports {
                 .findFirst();
     }
 
-    /** Returns an input whose path and fingerprint are those of a present file of {@code earlier}. */
+    /** Returns an input whose base name and fingerprint are those of a present file of {@code earlier}. */
     private Optional<InputFile> findSharedInput(UnacknowledgedImport earlier) {
         Set<NamedContents> presentFiles = new HashSet<>();
         for (ImportedFile file : earlier.files()) {
             String fingerprint = file.fingerprint();
             if (!file.removed() && fingerprint != null) {
-                presentFiles.add(new NamedContents(FileNames.resolveLinks(file.name()), fingerprint));
+                streamNames(fingerprint, file.name(), FileNames.resolveLinks(file.name()))
+                        .forEach(presentFiles::add);
             }
         }
         return inputs.stream()
-                .filter(input -> presentFiles.contains(
-                        new NamedContents(input.getRealLocation(), fingerprints.getFingerprint(input))))
+                .filter(input -> streamNames(
+                                fingerprints.getFingerprint(input),
+                                input.getAbsoluteLocation(),
+                                input.getRealLocation())
+                        .anyMatch(presentFiles::contains))
                 .findFirst();
+    }
+
+    /** Omits the directories, which depend on links, mount points and the release that recorded them. */
+    private static Stream<NamedContents> streamNames(String fingerprint, String... locations) {
+        return Stream.of(locations)
+                .map(location -> new NamedContents(location.substring(location.lastIndexOf('/') + 1), fingerprint));
     }
 }

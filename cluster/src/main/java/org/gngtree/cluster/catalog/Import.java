@@ -102,14 +102,22 @@ public record Import(
                 finalState,
                 TreePMap.empty(),
                 TreePMap.empty(),
-                Options.DEFAULT,
+                Options.createClosed(options.readerVersion()),
                 reason,
                 chunkCount);
     }
 
     /** The fields of the same names in {@link org.gngtree.api.ImportRequest}, and the schema of the rows. */
-    public record Options(long expectedRowCount, boolean resumable, RowSchema schema) {
-        public static final Options DEFAULT = new Options(0, true, RowSchema.NONE);
+    public record Options(
+            long expectedRowCount,
+            boolean resumable,
+            RowSchema schema,
+            @Nullable Integer readerVersion) {
+        public static final Options DEFAULT = createClosed(null);
+
+        private static Options createClosed(@Nullable Integer readerVersion) {
+            return new Options(0, true, RowSchema.NONE, readerVersion);
+        }
     }
 
     /** The stored rows, or the stored labels, of chunk {@code index}. Only rows carry a {@code fileName}. */

@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,7 +66,10 @@ public final class ImportCommands {
         return part == null ? 0 : part.rowCount();
     }
 
-    /** Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. */
+    /**
+     * Opens an import and returns its id. {@code parameters} describes the request that {@code key} stands for. Aborts
+     * the open imports that it may repeat if they have another reader version, because their chunks may hold other rows.
+     */
     public record BeginImport(
             String key,
             String parameters,
@@ -106,12 +110,28 @@ public final class ImportCommands {
 
         @Override
         public long applyTo(CatalogEditor editor) {
-            return editor.applyOnce(qualifyKey(), parameters, () -> {
+            long importId = editor.applyOnce(qualifyKey(), parameters, () -> {
                 checkAppend(editor.getBase(), dataset, dimension, options.schema());
                 long id = editor.allocateId();
                 editor.putImport(createImport(id));
                 return id;
             });
+            for (Import earlier : editor.getBase().imports().values()) {
+                if (earlier.state() == Import.State.OPEN
+                        && !Objects.equals(earlier.options().readerVersion(), options.readerVersion())
+                        && (earlier.id() == importId || sharesFile(earlier))) {
+                    new AbortImport(earlier.id(), "it was repeated with another reader_version, as by another release")
+                            .applyTo(editor);
+                }
+            }
+            return importId;
+        }
+
+        private boolean sharesFile(Import other) {
+            return other.dataset().equals(dataset)
+                    && !Collections.disjoint(
+                            Set.copyOf(files.fingerprints().values()),
+                            other.files().fingerprints().values());
         }
     }
 
@@ -237,7 +257,7 @@ public final class ImportCommands {
         }
     }
 
-    /** Discards an open import. Only the leader gives a {@code reason}. */
+    /** Discards an open import. Only the cluster gives a {@code reason}. */
     public record AbortImport(long importId, @Nullable String reason) implements Command {
         public AbortImport(long importId) {
             this(importId, null);

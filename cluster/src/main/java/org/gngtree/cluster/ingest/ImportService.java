@@ -95,6 +95,10 @@ public final class ImportService {
                     "the idempotency key was already used with other file names in fingerprints, as after a symbolic link has"
                             + " changed; run 'gngtree import abort " + opened.id() + "' to start over");
         }
+        List<ImportSession.UnacknowledgedImport> unacknowledgedImports = listUnacknowledgedImports(opened);
+        if (request.readerVersion() == null) {
+            refusePossibleRepetition(opened, unacknowledgedImports);
+        }
         return new ImportSession(
                 opened.id(),
                 opened.maxChunkRowCount(),
@@ -102,7 +106,23 @@ public final class ImportService {
                 opened.state() == Import.State.COMMITTED,
                 List.copyOf(opened.chunks().keySet()),
                 listChunkEndpoints(opened.id()),
-                listUnacknowledgedImports(opened));
+                unacknowledgedImports);
+    }
+
+    /** A client without a reader version may ignore {@code earlierImports}, and would append their files again. */
+    private void refusePossibleRepetition(Import opened, List<ImportSession.UnacknowledgedImport> earlierImports) {
+        for (ImportSession.UnacknowledgedImport earlier : earlierImports) {
+            Import stored = catalogClient.getCatalog().imports().get(earlier.id());
+            if (stored != null && stored.options().readerVersion() != null) {
+                String reason =
+                        "an interrupted command has already committed one of its files as import " + earlier.id();
+                catalogClient.submitCommand(new ImportCommands.AbortImport(opened.id(), reason));
+                throw new ApiException(
+                        ErrorCode.CONFLICT,
+                        "import " + opened.id() + " has no reader_version, and " + reason
+                                + "; repeat that command with the cluster's release");
+            }
+        }
     }
 
     /** A closed import has no fingerprints, so its list is empty. */
@@ -231,7 +251,8 @@ public final class ImportService {
         return new Import.Options(
                 request.expectedRowCount(),
                 !Boolean.FALSE.equals(request.resumable()),
-                new RowSchema(columnNames, Boolean.TRUE.equals(request.normalized())));
+                new RowSchema(columnNames, Boolean.TRUE.equals(request.normalized())),
+                request.readerVersion());
     }
 
     private static Import.SourceFiles validateFiles(ImportRequest request) {

@@ -1,0 +1,93 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.ApiJson;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.api.ImportSession;
+import org.gngtree.client.GngTreeClient;
+import org.gngtree.formats.storage.ContentDigest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import that a command of another release repeats, or that is repeated under another path, is appended once. */
+class MixedReleaseImportIT extends ImportFixture {
+    /** Releases 0.2.0 and 0.3.0 recorded the unresolved name. The second name gives their import another key. */
+    @ParameterizedTest
+    @ValueSource(strings = {"data/1.csv", "1.csv"})
+    void openImportOfAnEarlierReleaseThroughALinkStartsOver(String recordedName) throws IOException {
+        assertRowCount(runImport(writeFile("mount/1.csv", "1.5,2.5\n")), 1);
+        try (GngTreeClient client = createClient()) {
+            Path file = setLink("data", "mount").resolve("1.csv");
+            long importId = beginWithoutReaderVersion(client, directory.resolve(recordedName))
+                    .id();
+
+            assertRowCount(runImport(file), 2);
+
+            assertThatThrownBy(() -> client.commitImport(importId, 0)).hasMessageContaining("aborted");
+        }
+    }
+
+    @Test
+    void earlierReleaseFindsAnUnacknowledgedImportOrIsRefused() throws IOException {
+        Path file = writeFile("1.csv", "1.5,2.5\n");
+        importWithoutAcknowledgement(file);
+        Path pathWithAnotherKey = directory.resolve("other/1.csv");
+
+        try (GngTreeClient client = createClient()) {
+            assertThat(beginWithoutReaderVersion(client, file).unacknowledged()).isTrue();
+            assertThatThrownBy(() -> beginWithoutReaderVersion(client, pathWithAnotherKey))
+                    .hasMessageContaining("an interrupted command has already committed");
+            assertThat(client.listImports()).noneMatch(open -> open.dataset().equals(dataset));
+
+            assertRowCount(runImport(file), 1);
+
+            client.abortImport(beginWithoutReaderVersion(client, directory.resolve("third/1.csv"))
+                    .id());
+        }
+    }
+
+    /** Releases 0.2.0 and 0.3.0 read {@code archive/1.csv}, but recorded {@code latest/../1.csv} as {@code 1.csv}. */
+    @Test
+    void repetitionIsRecognizedAlthoughAnEarlierReleaseNormalizedItsPath() throws IOException {
+        assertRowCount(runImport(writeFile("copy.csv", "1.5,2.5\n")), 1);
+        writeFile("archive/1.csv", "1.5,2.5\n");
+        Path other = writeFile("archive/2026/2.csv", "3.5,4.5\n");
+        Path file = setLink("latest", "archive/2026").resolve("../1.csv");
+        try (GngTreeClient client = createClient()) {
+            long importId = beginWithoutReaderVersion(client, file.normalize()).id();
+            client.uploadChunk(importId, 0, file.normalize().toString(), new byte[2 * Float.BYTES]);
+            client.commitImport(importId, 1);
+        }
+
+        runImport(file, other).assertFailure("1.csv", "interrupted");
+        assertRowCount(runImport(file), 2);
+        assertRowCount(runImport(file), 3);
+    }
+
+    @Test
+    void repetitionIsRecognizedUnderAnotherName() throws IOException {
+        Path file = writeFile("1.csv", "1.5,2.5\n");
+        importWithoutAcknowledgement(file);
+        Path renamed = Files.move(file, directory.resolve("2.csv"));
+
+        assertRowCount(runImport(renamed), 1);
+        assertRowCount(runImport(renamed), 2);
+    }
+
+    /** Sends the opening request of releases 0.2.0 and 0.3.0 for a file with the contents of the dataset's first one. */
+    private ImportSession beginWithoutReaderVersion(GngTreeClient client, Path file) {
+        String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
+        ImportRequest request =
+                new ImportRequest(2, 1, false, Map.of(file.toString(), fingerprint), true).withSchema(List.of(), false);
+        return client.beginImport(
+                dataset, request, ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(request)) + "-0");
+    }
+}
