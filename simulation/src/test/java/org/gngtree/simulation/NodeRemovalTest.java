@@ -46,6 +46,19 @@ class NodeRemovalTest {
         });
     }
 
+    @Test
+    void runningLeaderOfThreeCoordinatorsIsNotRemoved() {
+        scripted.runUnchecked(() -> {
+            SimulatedNode leader = scripted.cluster.getNode(scripted.client
+                    .callWithRetries("status", api -> api.getClusterStatus())
+                    .leader());
+
+            assertThatThrownBy(() -> removeNode(leader, "first")).hasMessageContaining("still running");
+
+            assertThat(isMember(leader)).isTrue();
+        });
+    }
+
     /** A simulated coordinator keeps running after its removal, and tries to register. */
     @Test
     void onlyOneOfTwoCoordinatorsIsRemovedWhileItRuns() {

@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,6 +50,24 @@ class MembershipTest {
 
             LoopbackGroup.waitUntil("the restarted member votes", group.getLog(followers[0])::isVoting);
             group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void leaderRefusesItsOwnRemoval() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            int leader = group.startGroup(10);
+            String name = "coordinator-" + leader;
+
+            assertThatThrownBy(() -> group.getLog(leader).removeMember(name).join())
+                    .hasMessageContaining(name + " steps down before its removal");
+
+            group.commitCommands(1);
+            group.awaitConvergence();
+            for (int index : group.listIndexes()) {
+                assertThat(group.getLog(index).listVoters()).hasSize(3).contains(name);
+                assertThat(group.getLog(index).isRemoved(name)).isFalse();
+            }
         }
     }
 
