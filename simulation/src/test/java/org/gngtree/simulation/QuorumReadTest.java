@@ -27,6 +27,8 @@ import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes lose power, and one of the three coordinators does not return, so that no leader can be elected. */
 class QuorumReadTest {
@@ -75,6 +77,22 @@ class QuorumReadTest {
 
             assertThat(scripted.queries.sendQuery(workers.getFirst(), QUERY, false, 1))
                     .isEmpty();
+        });
+    }
+
+    /** Nodes ask coordinator 0 first. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void coordinatorWhoseLogReadsHangIsNotAwaited(int index) {
+        assertVersionIsServedAfterFault(
+                () -> cluster.getLogGroup().blockReads(coordinators.get(index).getName()));
+    }
+
+    @Test
+    void coordinatorWhoseWholeDiskHangsIsNotAwaited() {
+        assertVersionIsServedAfterFault(() -> {
+            cluster.getLogGroup().blockReads(coordinators.getFirst().getName());
+            coordinators.getFirst().getMachine().hangDisk();
         });
     }
 
@@ -161,10 +179,12 @@ class QuorumReadTest {
             client.sleep(Duration.ofSeconds(5));
             // A record that the follower writes in the background is then lost.
             followers.getLast().getMachine().setDiskSlowdown(1000);
-            while (!client.callNode(workers.getFirst(), api -> api.getNodeStatus())
-                    .ready()) {
-                client.sleep(Duration.ofMillis(10));
-            }
+            scripted.convergence.runWithDeadline("first-quorum-read", () -> {
+                while (!client.callNode(workers.getFirst(), api -> api.getNodeStatus())
+                        .ready()) {
+                    client.sleep(Duration.ofMillis(10));
+                }
+            });
             assertThat(queryVersion(workers.getFirst())).isEqualTo(2);
             cutPower();
             followers.getLast().getMachine().setDiskSlowdown(1);
@@ -230,6 +250,19 @@ class QuorumReadTest {
         });
     }
 
+    private void assertVersionIsServedAfterFault(Runnable fault) {
+        scripted.runUnchecked(() -> {
+            buildFirstVersion();
+            buildVersion();
+            cutPower();
+            fault.run();
+
+            startNodesExcept(List.of());
+
+            workers.forEach(worker -> assertThat(queryVersion(worker)).isEqualTo(2));
+        });
+    }
+
     private void buildFirstVersion() {
         scripted.importer.uploadDistinctRows(200);
         buildVersion();
@@ -276,6 +309,7 @@ class QuorumReadTest {
             }
         });
         client.startTask(() -> Tasks.tryAction("Submitting a build", () -> submitBuild(workers.getLast())));
+        scripted.convergence.runWithDeadline("command-" + type.getSimpleName(), outage::join);
         return outage.join();
     }
 

@@ -1,6 +1,9 @@
 package org.gngtree.cluster.membership;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +26,14 @@ public final class QuorumRead {
 
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
 
+    /** After this time the next coordinator is asked too, because a hung disk cannot be told from a long replay. */
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(10);
+
     private final NodeContext node;
     private final @Nullable QuorumReadService service;
+
+    /** The latest read of each coordinator. One thread uses the map. */
+    private final Map<String, CompletableFuture<Boolean>> readsByAddress = new HashMap<>();
 
     /** {@code service} is given for a coordinator and null for a worker. */
     public QuorumRead(NodeContext node, @Nullable QuorumReadService service) {
@@ -47,12 +56,19 @@ public final class QuorumRead {
 
     /** The log of one coordinator may lag, or be damaged, while that of another suffices. */
     private void tryCoordinators() {
-        CatalogClient client = node.catalogClient();
         for (String address : node.settings().coordinatorAddresses()) {
-            if (!client.isSynchronized()
-                    && Tasks.tryAction("Reading from a quorum", () -> CatalogGossip.fetchUpdate(node, address, READ))) {
-                client.markSynchronized();
+            CompletableFuture<Boolean> previous = readsByAddress.get(address);
+            if (!node.catalogClient().isSynchronized() && (previous == null || previous.isDone())) {
+                CompletableFuture<Boolean> read = node.tasks()
+                        .forkTask(() -> Tasks.tryAction("Reading from a quorum", () -> readCatalog(address)));
+                readsByAddress.put(address, read);
+                node.tasks().awaitDone(read, HEDGE_DELAY);
             }
         }
+    }
+
+    private void readCatalog(String address) {
+        CatalogGossip.fetchUpdate(node, address, READ);
+        node.catalogClient().markSynchronized();
     }
 }

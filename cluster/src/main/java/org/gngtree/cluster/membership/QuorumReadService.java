@@ -119,9 +119,11 @@ public final class QuorumReadService {
                 .max()
                 .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no node has followed epoch " + epoch));
 
+        // A coordinator that answers no poll counts as dead, because its disk may hang.
         SortedMap<String, LogSummary> summaries = callEach(
                 appliedByNode.keySet().stream()
                         .filter(name -> !name.equals(node.getName())
+                                && !log.isUnresponsive(name)
                                 && end.requireMember(name).descriptor().role() == NodeRole.COORDINATOR)
                         .toList(),
                 name -> node.rpc().callNode(end.requireMember(name).descriptor(), SUMMARIZE_LOG, true));

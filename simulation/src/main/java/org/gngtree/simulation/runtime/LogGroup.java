@@ -45,6 +45,7 @@ public final class LogGroup {
 
     private final Set<Long> supersededEpochs = new TreeSet<>();
     private final Set<String> blockedNames = new TreeSet<>();
+    private final Set<String> unreadableNames = new TreeSet<>();
     private @Nullable LogMember leader;
     private long term;
     private long electionTimeNanos;
@@ -134,6 +135,16 @@ public final class LogGroup {
     /** Keeps later processes of {@code name} from opening their log, as a hung disk does. They still answer other calls. */
     public void blockStart(String name) {
         blockedNames.add(name);
+    }
+
+    /** Like {@link #blockStart}, but a read of the stored log of {@code name} never returns. */
+    public void blockReads(String name) {
+        blockStart(name);
+        unreadableNames.add(name);
+    }
+
+    boolean areReadsBlocked(String name) {
+        return unreadableNames.contains(name);
     }
 
     boolean isStartBlocked(String name) {

@@ -105,6 +105,9 @@ final class LogMember implements ReplicatedLog {
     @Override
     public CompletableFuture<StoredLog> readStoredLog() {
         String name = process.getMachine().getName();
+        if (group.areReadsBlocked(name)) {
+            return new CompletableFuture<>();
+        }
         return group.isStartBlocked(name)
                 ? CompletableFuture.failedFuture(new IOException("the member " + name + " is not running"))
                 : CompletableFuture.completedFuture(group.readStoredLog(name));
