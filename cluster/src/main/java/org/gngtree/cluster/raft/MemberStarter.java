@@ -118,8 +118,17 @@ final class MemberStarter implements PeerPoller.LocalMember {
         if (!poll.isSufficient() || generations.hasClaimedName()) {
             return poll;
         }
+        checkNotRemovedWithoutRecord(poll);
         generations.claimName();
         return poller.pollMembers();
+    }
+
+    /** Only the logs show a removal by release 0.3.0 or earlier. A disk with a claim may instead be rejoining. */
+    private void checkNotRemovedWithoutRecord(PollResult poll) throws IOException {
+        NameClaim claim = generations.getClaim(options.name());
+        if (claim.isInitial() && getState().predatesRemoval(options.name(), poll.getBestState())) {
+            throw new IOException(claim.describeReplacement(options.name(), claim.createRemoval(false)));
+        }
     }
 
     /** Waits for slow replies, because a retry needs a higher term, which takes as long to store and ends another election. */

@@ -62,6 +62,16 @@ record MemberState(
         return voters.size() == 1 && previousVoters.isEmpty();
     }
 
+    /** Returns whether {@code name} is a voter in this log, but none in {@code other}, a later log of the same epoch. */
+    boolean predatesRemoval(String name, MemberState other) {
+        return voters.contains(name)
+                && previousVoters.isEmpty()
+                && Epochs.getEpoch(position.term()) == Epochs.getEpoch(other.position.term())
+                && position.isBefore(other.position)
+                && !other.voters.contains(name)
+                && !other.previousVoters.contains(name);
+    }
+
     /** Returns whether the log ends with the entry of a forced recovery, so that it holds no leader's entry of its epoch. */
     boolean hasUnusedRecovery() {
         return position.term() > 0 && position.term() == Epochs.getFirstTerm(Epochs.getEpoch(position.term()));

@@ -47,6 +47,11 @@ record NameClaim(long generation, long sequence, UUID incarnation, String addres
         return new NameClaim(generation, isFinal ? Long.MAX_VALUE : removalSequence, NONE.incarnation, NONE.address);
     }
 
+    /** Returns whether neither a process nor {@code init} has made this claim, as on a disk of release 0.3.0 or earlier. */
+    boolean isInitial() {
+        return generation == 0 && sequence == 0;
+    }
+
     boolean isRemoval() {
         return sequence > 0 && incarnation.equals(NONE.incarnation);
     }

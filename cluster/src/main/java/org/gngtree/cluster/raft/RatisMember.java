@@ -323,18 +323,15 @@ final class RatisMember implements Closeable {
     }
 
     /**
-     * Returns whether the sender, which is no voter, was one earlier in this epoch, and was deleted from this member's
-     * options. Releases up to 0.3.0 recorded no removals.
+     * Returns whether the sender was a voter earlier in this epoch, and either has the disk of an earlier release or was
+     * deleted from this member's options. Releases up to 0.3.0 recorded no removals.
      */
     private boolean isRetiredWithoutRecord(PeerMessage message) {
-        Member sender = message.sender();
-        MemberState state = message.state();
-        return state.voters().contains(sender.name())
-                && state.previousVoters().isEmpty()
-                && Epochs.getEpoch(state.position().term()) == gate.getEpoch()
-                && state.position().isBefore(gate.getPosition(division))
-                && !options.getMemberNames().contains(sender.name())
-                && sender.generation() == 0;
+        String name = message.sender().name();
+        return message.state().predatesRemoval(name, getState())
+                && message.sender().generation() == 0
+                && (NameClaim.getClaim(message.claims(), name).isInitial()
+                        || !options.getMemberNames().contains(name));
     }
 
     private CompletableFuture<Void> removeVoter(String name) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that a group of any size can retire a member, and that the member stays out. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -85,18 +86,60 @@ class RetirementTest {
         }
     }
 
-    /** Release 0.3.0 stored no claims. */
     @Test
     void memberRetiredBeforeUpgradeIsRefused() throws IOException {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
-            retireLastMemberAndStopGroup(group);
-            for (int index : group.listIndexes()) {
-                Files.delete(group.getLayout(index).getGenerationFile());
-            }
+            retireLastMemberBeforeUpgrade(group);
 
             group.startMembers(0, 1);
 
             assertStartIsRefused(group, 2);
+        }
+    }
+
+    /** The first start may precede the election of a leader. */
+    @ParameterizedTest(name = "a leader exists: {0}")
+    @ValueSource(booleans = {false, true})
+    void memberRetiredBeforeUpgradeIsRefusedAlthoughAllOptionsListIt(boolean hasLeader) throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            retireLastMemberBeforeUpgrade(group);
+            IntStream.of(0, 1).forEach(index -> group.configureMembers(index, 0, 1, 2));
+
+            group.startMembers(0, 1);
+            if (hasLeader) {
+                group.awaitConvergence();
+            }
+
+            assertStartIsRefused(group, 2);
+            assertStartIsRefused(group, 2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K135: a coordinator that an earlier release removed joins with an empty directory")
+    void emptyDiskOfMemberRetiredBeforeUpgradeIsRefused() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            retireLastMemberBeforeUpgrade(group);
+            group.eraseDisk(2);
+
+            group.startMembers(0, 1);
+
+            assertStartIsRefused(group, 2);
+        }
+    }
+
+    @Test
+    void memberRetiredBeforeUpgradeJoinsWithHigherGeneration() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            retireLastMemberBeforeUpgrade(group);
+            group.saveDisk(2);
+            int replacement = group.addReplacement(2);
+            group.restoreDisk(replacement, 2);
+
+            group.startMembers(0, 1, replacement);
+
+            LoopbackGroup.waitUntil("the replacement votes", group.getLog(replacement)::isVoting);
+            group.awaitConvergence();
         }
     }
 
@@ -134,6 +177,14 @@ class RetirementTest {
             group.awaitPolls(2, 10);
             group.commitCommands(1);
             assertThat(group.getLog(group.awaitLeader()).listVoters()).contains("coordinator-3");
+        }
+    }
+
+    /** Release 0.3.0 stored no claims. */
+    private static void retireLastMemberBeforeUpgrade(LoopbackGroup group) throws IOException {
+        retireLastMemberAndStopGroup(group);
+        for (int index : group.listIndexes()) {
+            Files.delete(group.getLayout(index).getGenerationFile());
         }
     }
 
