@@ -117,6 +117,7 @@ public final class NodeServer {
                         disk,
                         AllowedSources.parseList(System.getenv(AllowedSources.ENVIRONMENT_VARIABLE))),
                 node.role() == NodeRole.COORDINATOR ? new RatisLog(createRatisOptions(directory, tls)) : null);
+        transport.setRegistrationCheck(clusterNode::isRegisteredAt);
         if (tls != null) {
             trackGenerations(tls.getReplacedKeys(), clusterNode);
         }

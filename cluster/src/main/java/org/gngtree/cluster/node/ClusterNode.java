@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.build.BuildServices;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.config.ClusterSettings;
 import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.ingest.IngestServices;
@@ -156,6 +157,12 @@ public final class ClusterNode {
                 updated.members().values().forEach(member -> listener.accept(member.descriptor()));
             }
         });
+    }
+
+    /** Returns whether this node's catalog lists the member {@code name} with the transport {@code address}. */
+    public boolean isRegisteredAt(String name, String address) {
+        Member member = node.getCatalog().members().get(name);
+        return member != null && member.descriptor().address().equals(address);
     }
 
     /** Returns a future that completes, with the reason, if this process must end because a replacement has its name. */

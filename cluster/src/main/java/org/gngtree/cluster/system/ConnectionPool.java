@@ -118,8 +118,8 @@ final class ConnectionPool implements Connection.Owner, AutoCloseable {
         var connection = new Connection(this, thread, address, options.livenessTimeout());
         InetSocketAddress unresolved = NettyTransport.parseAddress(address);
         String returnAddress = dispatcher.hasHandler() ? options.address() : "";
-        connection.runOnEventLoop(() ->
-                connection.sendFrame(Frame.createText(Frame.Type.HELLO, 0, admission.getIdentity(), returnAddress)));
+        connection.runOnEventLoop(() -> connection.sendFrame(
+                Frame.createText(Frame.Type.HELLO, 0, admission.getIdentity(address), returnAddress)));
         resolver.execute(() -> {
             var resolved = new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
             connection.runOnEventLoop(() -> connectChannel(thread, connection, resolved));

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import org.gngtree.cluster.runtime.Transport;
 
 /**
@@ -79,6 +80,11 @@ public final class NettyTransport implements Transport, Closeable {
     public void startListening(Handler handler) {
         dispatcher.setHandler(handler);
         acceptor.startAccepting();
+    }
+
+    /** Admits a caller that the configuration lacks if {@code check}, which must not block, accepts its name and address. */
+    public void setRegistrationCheck(BiPredicate<String, String> check) {
+        admission.setRegistrationCheck(check);
     }
 
     /** Returns a future that completes, with the reason, once a peer has refused this node's key as replaced. */

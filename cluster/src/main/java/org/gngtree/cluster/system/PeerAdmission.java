@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gngtree.api.Release;
@@ -15,13 +16,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Admits the peers of this cluster that run a compatible {@link Release}, and records their releases. Thread-safe. */
+/**
+ * Admits the peers of this cluster that run a compatible {@link Release}, and records their releases. Thread-safe.
+ *
+ * <p>Of two nodes of one cluster, the one with the later configuration lists the other. If neither does, the caller may belong
+ * to a restored copy, which has the cluster's id, keys and catalog. See journal/K143-test-restore.md.
+ */
 final class PeerAdmission {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerAdmission.class);
 
+    /** The field by which a caller states that its configuration lacks the address to which it has connected. */
+    private static final String UNLISTED_RECEIVER = ", unlisted receiver";
+
     /** A later release may only append fields. Releases before 0.3.0 all send "protocol 1", and no name. */
     private static final Pattern IDENTITY = Pattern.compile(
-            "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?");
+            "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?"
+                    + "(?<unlisted>" + UNLISTED_RECEIVER + ")?");
 
     private static final String UNNUMBERED_RELEASE = "0.2.0 or older";
     private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
@@ -31,6 +41,7 @@ final class PeerAdmission {
     private final Map<String, String> releasesByAddress = new ConcurrentHashMap<>();
     private final CompletableFuture<String> replacementNotice = new CompletableFuture<>();
     private final Set<String> loggedWarnings = new HashSet<>();
+    private volatile BiPredicate<String, String> isRegistered = (_, _) -> false;
     private long intervalStartNanoTime = System.nanoTime();
 
     PeerAdmission(TransportOptions options) {
@@ -45,6 +56,17 @@ final class PeerAdmission {
                 .formatted(Release.NUMBER, options.clusterId(), name == null ? "" : ", node " + name);
     }
 
+    /** Like {@link #getIdentity()}, for a connection that this node opens to {@code address}. */
+    String getIdentity(String address) {
+        Map<String, String> names = options.nodeNamesByAddress();
+        boolean isUnlisted = names.containsKey(options.address()) && !names.containsKey(address);
+        return getIdentity() + (isUnlisted ? UNLISTED_RECEIVER : "");
+    }
+
+    void setRegistrationCheck(BiPredicate<String, String> check) {
+        isRegistered = check;
+    }
+
     /** Records the release of the peer at {@code address}, and returns the reason to refuse that peer, if there is one. */
     Optional<String> checkPeer(String identity, String address) {
         Matcher fields = IDENTITY.matcher(identity);
@@ -54,15 +76,25 @@ final class PeerAdmission {
             return Optional.of("the node at %s identifies as '%s', but %s belongs to cluster %s"
                     .formatted(address, identity, ownName, options.clusterId()));
         }
+        String statedName = fields.group("node");
+        if (fields.group("unlisted") != null && statedName != null && !isKnownNode(statedName, address)) {
+            return Optional.of(("%s at %s and %s at %s are not in each other's cluster.json, so one of them may belong"
+                            + " to a restored copy of the cluster; otherwise, copy the current configuration to both")
+                    .formatted(statedName, address, ownName, options.address()));
+        }
         String release = Objects.requireNonNullElse(fields.group("release"), UNNUMBERED_RELEASE);
         releasesByAddress.put(address, release);
         if (Release.isCompatibleWith(release)) {
             return Optional.empty();
         }
         String name = Objects.requireNonNullElse(
-                fields.group("node"), options.nodeNamesByAddress().getOrDefault(address, "the node"));
+                statedName, options.nodeNamesByAddress().getOrDefault(address, "the node"));
         return Optional.of("%s at %s runs release %s, but %s runs %s; install the same release on all nodes"
                 .formatted(name, address, release, ownName, Release.NUMBER));
+    }
+
+    private boolean isKnownNode(String name, String address) {
+        return name.equals(options.nodeNamesByAddress().get(address)) || isRegistered.test(name, address);
     }
 
     /** Returns the reason to refuse the key of {@code owner}, which is null without TLS. */

@@ -32,4 +32,35 @@ class PeerAdmissionTest {
                         .formatted(release, Release.NUMBER));
         assertThat(admission.findRelease("w9:7401")).contains(release);
     }
+
+    @Test
+    void admitsAnAddedNodeWhoseConfigurationListsThisOne() {
+        PeerAdmission added = createAdmission("w9:7401", Map.of("c0:7401", "coordinator-0", "w9:7401", "worker-9"));
+
+        assertThat(admission.checkPeer(added.getIdentity("c0:7401"), "w9:7401")).isEmpty();
+        assertThat(added.checkPeer(admission.getIdentity("w9:7401"), "c0:7401")).isEmpty();
+    }
+
+    @Test
+    void refusesANodeThatDoesNotListThisOneUntilItIsRegistered() {
+        String identity = createAdmission("w9:7401", Map.of("copy:7401", "coordinator-0", "w9:7401", "worker-9"))
+                .getIdentity("c0:7401");
+        assertThat(admission.checkPeer(identity, "w9:7401").orElseThrow()).contains("worker-9", "restored copy");
+
+        admission.setRegistrationCheck((name, address) -> name.equals("worker-9") && address.equals("w9:7401"));
+
+        assertThat(admission.checkPeer(identity, "w9:7401")).isEmpty();
+    }
+
+    @Test
+    void refusesACopyOnTheAddressOfAnotherConfiguredNode() {
+        PeerAdmission original = createAdmission("c0:7401", Map.of("c0:7401", "coordinator-0", "w9:7401", "worker-9"));
+        PeerAdmission copy = createAdmission("w9:7401", Map.of("w9:7401", "worker-0"));
+
+        assertThat(original.checkPeer(copy.getIdentity("c0:7401"), "w9:7401")).isPresent();
+    }
+
+    private static PeerAdmission createAdmission(String address, Map<String, String> nodeNamesByAddress) {
+        return new PeerAdmission(TransportOptions.createDefault(CLUSTER_ID, address, "host", nodeNamesByAddress, null));
+    }
 }
