@@ -19,4 +19,5 @@ Skipping every removed name in the poll would let an old copy of the sole voter 
 **Cost.** Removing the leader takes an election.
 
 **Tests.** `RetirementTest.oneOfTwoMembersIsRemovedWhileItRuns` and `groupShrinksFromFiveMembersToOne`, and `NodeRemovalTest.onlyOneOfTwoCoordinatorsIsRemovedWhileItRuns`.
+`MembershipTest.leaderRefusesItsOwnRemoval` and `NodeRemovalTest.runningLeaderOfThreeCoordinatorsIsNotRemoved` replace an assertion that the log refuses a running leader.
 `RejoinModel` already removes running members. It does not model final removals.

@@ -5,12 +5,27 @@
 **Symptom.** A backup was restored on other addresses while the original cluster ran. The original then reported `recovery_required`, or without TLS its nodes exited as replaced. No data was lost.
 
 **Cause.** The copy has the original's `cluster_id` and certificate authority, and its catalog holds the original's addresses. Its nodes called the original's leader with a later epoch.
+The original saw what it would see after a forced recovery on one of its own coordinators, and must then stop ([K37](K37-abandoned-forced-recovery.md)).
 
-**Why the program is unchanged.** The original sees what it would see if its operator had forced a recovery on one of its own coordinators, and must then stop
-([K37](K37-abandoned-forced-recovery.md)). The copy cannot ignore the registered addresses that its `cluster.json` omits, since those let a node with an outdated file find new coordinators.
+**Failed attempt.** At first only the manual changed, and demanded a separate network. That left the default unsafe.
 
-**Fix.** The procedure always began with stopping all nodes. [It](../docs/operations.md#back-up-and-restore) now also says that a test needs a separate network.
+**Fix.** Of two nodes of one cluster, the one with the later `cluster.json` lists the other. A node of the copy and one of the original list each other nowhere.
+So a caller states in its hello whether its file lacks the address that it has dialled. If so, the receiver admits it only if its own file or catalog
+lists the caller's name at the caller's address (`PeerAdmission`). The catalog covers nodes that were added from different copies of the file.
 
-**Cost.** None.
+The check precedes every request, so the copy's leader cannot poll the original's workers or give them files either. The nodes of K37 and
+[K38](K38-replaced-coordinator-returns.md) dial the addresses in their files, and are admitted as before.
 
-**Test.** No code changed. The tester's control, in which the copy cannot connect to the original, passes.
+| Rejected | Reason |
+|---|---|
+| Ignore the registered addresses that `cluster.json` omits | They let a node with an outdated file find new coordinators |
+| Ignore those whose generation is below that in `cluster.json` | Misses addresses that were edited by hand, and nodes that the copy leaves out |
+| Accept a later epoch only from a registered address | A worker of the copy could still register under its name, with a higher generation |
+| Give the copy a new `cluster_id` | A new command, and a restore without it would stay unsafe |
+
+**Limit.** A copy whose `cluster.json` lists an address of the original is configured to join it. Its files and messages equal those of a documented replacement.
+
+**Cost.** One optional field in the hello. Two nodes whose files omit each other connect only once the receiver's catalog lists the caller, and a refusal is retried after 5 s.
+Without TLS, a replaced worker that reaches only a leader which its file lacks is refused instead of being told to exit.
+
+**Tests.** `RestoredCopyIT`, with raised and with unchanged generations, and three cases of `PeerAdmissionTest`.
