@@ -88,10 +88,11 @@ public final class ScheduleMonitor implements ClusterListener {
     private void checkProposal(SimulatedNode leader, Command command) {
         if (command instanceof ScheduleCommands.AdvanceSchedule advance
                 && advance.dataset().equals(dataset.getName())
-                && advance.dueEpochMillis() instanceof Long dueEpochMillis) {
+                && advance.dueEpochMillis() != null) {
+            Instant dueTime = Instant.ofEpochMilli(advance.dueEpochMillis());
             cluster.getTrace()
                     .require(
-                            clockPolls.hasReachedTime(leader, Instant.ofEpochMilli(dueEpochMillis)),
+                            clockPolls.hasReachedTime(leader, dueTime),
                             "schedule-once",
                             () -> advance + " precedes its due time on the median clock of " + leader.getName());
         }
