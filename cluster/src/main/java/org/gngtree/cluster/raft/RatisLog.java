@@ -3,6 +3,7 @@ package org.gngtree.cluster.raft;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -50,14 +51,24 @@ public final class RatisLog implements ReplicatedLog, Closeable {
      * The operator's override for a group that cannot reach its quorum any more: makes this stopped coordinator the
      * only voter, with the log that it has. Other coordinators discard their logs and join when they start. Commands
      * that are not in this coordinator's log are lost. Only its next start, within {@link RecoveryPermit#LIFETIME},
-     * proceeds without the other coordinators.
+     * proceeds without the other coordinators. The call that first finds the log damaged fails if there are other voters,
+     * since the operator chose this coordinator without that knowledge.
      */
     public static RecoveryResult forceRecovery(RatisOptions options) throws IOException {
+        boolean isDamageKnown = Files.exists(StorageLayout.fromOptions(options).getDamageMarkerFile());
         MemberStorage storage = MemberStorage.openStorage(options, true);
-        LogPosition position = storage.getState().position();
+        MemberState state = storage.getState();
+        LogPosition position = state.position();
         if (position.equals(LogPosition.EMPTY)) {
             throw new IOException("the Raft log in " + options.directory()
                     + " is empty; force the recovery on a coordinator that has data");
+        }
+        if (!isDamageKnown
+                && state.integrity() == MemberState.Integrity.DAMAGED
+                && state.voters().size() > 1) {
+            throw new IOException(
+                    "the Raft log in %s is damaged after position (%s); force the recovery on another coordinator if its log is longer, or repeat this command to drop the later entries"
+                            .formatted(options.directory(), position));
         }
         return new RecoveryResult(position.toString(), storage.appendRecoveryEntry());
     }

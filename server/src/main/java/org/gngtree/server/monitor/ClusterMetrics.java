@@ -27,15 +27,17 @@ final class ClusterMetrics {
         this.now = now;
     }
 
-    /** Adds nothing if the leadership ends meanwhile, so that the node's own metrics are still exported. */
+    /**
+     * Omits the series that cannot be read, so that the others are still exported. A leader whose history is unconfirmed
+     * reports only its nodes and files.
+     */
     static void addMetrics(Gauges gauges, ClusterApi api, Instant now) {
         try {
-            ClusterStatus cluster = api.getClusterStatus();
+            var metrics = new ClusterMetrics(gauges, now);
+            metrics.addNodes(api.getClusterStatus());
             List<DatasetStatus> datasets = api.listDatasets();
             List<BuildStatus> builds = api.listBuilds();
             List<ScheduleStatus> schedules = api.listSchedules();
-            var metrics = new ClusterMetrics(gauges, now);
-            metrics.addNodes(cluster);
             metrics.addQueue(builds);
             datasets.forEach(dataset -> metrics.addDataset(dataset, builds));
             schedules.forEach(metrics::addSchedule);

@@ -150,6 +150,12 @@ class MonitoringTest {
 
         failCall("listBuilds");
         assertThat(sendAs(queryToken, "GET /metrics", "").body())
+                .as("the metrics of a leader that refuses status reads")
+                .contains("gngtree_blobs_under_replicated 2.0", "gngtree_member_alive")
+                .doesNotContain("gngtree_builds", "gngtree_dataset", "gngtree_schedule");
+
+        failCall("getClusterStatus");
+        assertThat(sendAs(queryToken, "GET /metrics", "").body())
                 .contains("gngtree_node_leader")
                 .doesNotContain("gngtree_blobs");
     }
