@@ -12,7 +12,10 @@ final class CsvHeader {
     private static final String UNIT_SYMBOL =
             "([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
                     + "|h|\u00b0 ?[CF]?|((wt|at|vol|mol)\\.? ?)?%"
-                    + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?))(\\^-?\\d|[\u00b2\u00b3])?";
+                    + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?"
+                    + "|rpm|mmHg|atm|torr|dBm|ppb|cps|deg ?[CF]|hertz|celsius|kelvin|percent|inch(es)?"
+                    + "|(kilo|centi|milli|micro|nano)?(met(er|re)|gram|second|volt|amp(ere)?|watt|ohm|newton|pascal)s?))"
+                    + "(\\^-?\\d|(?<=m|s)-1|[\u00b2\u00b3])?";
 
     /** Text in brackets, a quotient of units or the name of a type. {@code Ca/Fe} and {@code Fe%} are names. */
     private static final Pattern UNIT = Pattern.compile(
@@ -102,19 +105,20 @@ final class CsvHeader {
         List<Integer> withoutUnits =
                 preferMatches(remaining, index -> index == firstIndex || !resemblesUnits(sample.getNames(index)));
         List<Integer> uncommented = preferMatches(remaining, index -> !sample.isComment(index));
-        remaining = withoutUnits.stream().filter(uncommented::contains).toList();
+        int lastIndex = uncommented.getLast();
+        boolean isFreeText = sample.separator() == ' ' || sample.isComment(lastIndex);
+        List<Integer> lastBlock =
+                preferMatches(uncommented, index -> isFreeText || !sample.hasBlankLineBetween(index, lastIndex));
+        remaining = withoutUnits.stream().filter(lastBlock::contains).toList();
         if (remaining.isEmpty()) {
-            // A commented header above units has the form of a title above names such as L, A and B.
+            // A commented or detached header above units has the form of a title above names such as L, A and B.
             if (columnCount > 1) {
-                throw createAmbiguityError(location, sample, withoutUnits.getLast(), uncommented.getLast());
+                throw createAmbiguityError(location, sample, withoutUnits.getLast(), lastIndex);
             }
-            return uncommented.getLast();
+            return lastIndex;
         }
         // Spaces, comments and single columns hold free text, which usually precedes the header.
-        if (remaining.size() > 1
-                && columnCount > 1
-                && sample.separator() != ' '
-                && !sample.isComment(remaining.getFirst())) {
+        if (remaining.size() > 1 && columnCount > 1 && !isFreeText) {
             throw createAmbiguityError(location, sample, remaining.getFirst(), remaining.getLast());
         }
         return preferMatches(remaining, index -> areSystematicNames(sample.getNames(index)))
@@ -233,7 +237,8 @@ final class CsvHeader {
     }
 
     private static boolean resemblesUnits(List<String> names) {
-        return 2 * names.stream().filter(UNIT.asMatchPredicate()).count() >= names.size();
+        return hasUnit(names)
+                && 2 * names.stream().filter(UNIT.asMatchPredicate()).count() >= names.size();
     }
 
     /** A line that others separate from the rows must name exactly their columns. */
@@ -269,7 +274,10 @@ final class CsvHeader {
         return names.size() >= columnCount || (names.size() > 1 && names.size() == columnCount - 1);
     }
 
-    /** Recognizes the default names of concatenated frames, such as {@code 0,1,2,0,1}, above a row with a fraction. */
+    /**
+     * Recognizes the default names of concatenated frames, such as {@code 0,1,2,0,1}, above a row with a fraction. Since
+     * {@code 0,1,0,1} can be flags, all values below it must be fractions.
+     */
     static boolean isBlockNumbering(List<String> fields, List<String> nextRow) {
         List<String> numbers = fields.stream().dropWhile(String::isEmpty).toList();
         int nextNumber = 0;
@@ -281,8 +289,10 @@ final class CsvHeader {
                 return false;
             }
         }
-        return numbers.contains("2")
-                && nextRow.stream().anyMatch(field -> DecimalNumbers.isNumber(field) && !field.matches("[-+]?\\d+"));
+        long fractionCount = nextRow.stream()
+                .filter(field -> DecimalNumbers.isNumber(field) && !field.matches("[-+]?\\d+"))
+                .count();
+        return numbers.size() > 1 && fractionCount >= (numbers.contains("2") ? 1 : numbers.size());
     }
 
     /** Recognizes the default column names of pandas. */

@@ -61,9 +61,11 @@ record CsvLayout(
                             + " with fields separated by semicolons, tabs, bars, spaces or, without --decimal-comma=true, commas. If it has stray quotes, pass --quotes=false");
         }
         List<String> firstRow = sample.get(dataIndex);
-        List<String> names = new ArrayList<>();
+        List<String> headerNames = headerIndex < 0
+                ? List.of()
+                : levels.map(HeaderLevels::names).orElseGet(() -> csvSample.getNames(headerIndex));
+        List<String> names = new ArrayList<>(headerNames);
         if (headerIndex >= 0) {
-            names.addAll(levels.map(HeaderLevels::names).orElseGet(() -> csvSample.getNames(headerIndex)));
             checkHeader(location, names, firstRow);
             if (Boolean.TRUE.equals(options.hasDecimalComma())
                     && names.size() == 1
@@ -84,6 +86,7 @@ record CsvLayout(
                 names,
                 index -> index < firstRow.size() && firstRow.get(index).startsWith("["),
                 headerIndex >= 0 ? options : options.withColumnOrder(List.of()));
+        checkFirstCoordinate(location, headerNames, columns);
         // A leading record that resembles a comment is a row if its first field is a label.
         int firstRowIndex = IntStream.range(headerIndex + 1, dataIndex)
                 .filter(index -> Arrays.stream(columns.vectorIndexes())
@@ -164,7 +167,10 @@ record CsvLayout(
             throws InvalidVectorFileException {
         if (names.size() < firstRow.size()) {
             throw new InvalidVectorFileException(
-                    location, 0, "has " + firstRow.size() + " fields, but the header has " + names.size());
+                    location,
+                    0,
+                    "has " + firstRow.size() + " fields, but the header has " + names.size()
+                            + "; give each column a name, also that of the row names, which R's write.table omits");
         }
         boolean followsName = false;
         for (int index = 0; index < firstRow.size(); index++) {
@@ -175,6 +181,23 @@ record CsvLayout(
                 names.set(index, String.valueOf(index + 1));
             }
             followsName |= !names.get(index).isEmpty();
+        }
+    }
+
+    /** After {@code groupby("name").rolling(3)}, pandas writes the row number as a second, unnamed level of the index. */
+    private static void checkFirstCoordinate(String location, List<String> headerNames, ColumnSelection columns)
+            throws InvalidVectorFileException {
+        int index = Arrays.stream(columns.vectorIndexes()).min().orElse(-1);
+        if (columns.isAllScalars()
+                && index >= 0
+                && !headerNames.isEmpty()
+                && headerNames.get(index).isEmpty()) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "column " + (index + 1)
+                            + " has no name and precedes the other coordinates, so it can be a row index;"
+                            + " pass --ignore-column " + (index + 1)
+                            + " or, if it is a coordinate, list it in --vector-column");
         }
     }
 

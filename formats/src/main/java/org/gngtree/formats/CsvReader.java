@@ -272,9 +272,14 @@ final class CsvReader extends RecordReader {
             if (DecimalNumbers.isNumber(text)) {
                 advice = "the decimal mark is '" + decimalMark
                         + "' (see --decimal-comma), and thousands separators are not accepted";
+            } else if (DecimalNumbers.isGroupedNumber(text)) {
+                advice = "thousands separators are not accepted";
             } else {
                 advice = "every value must be a finite number"
                         + (text.isEmpty() || DecimalNumbers.isValue(text) ? "" : "; " + ColumnSelection.ADVICE);
+            }
+            if (!layout.hasHeader() && getRowNumber() == 0) {
+                advice += ". If the line is a header, pass --header=true";
             }
             throw createRowError("has " + (text.isEmpty() ? "no value" : DecimalNumbers.quoteText(text))
                     + " in column '" + layout.columnNames().get(columnIndex) + "'; " + advice);

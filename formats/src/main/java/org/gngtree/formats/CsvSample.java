@@ -20,6 +20,7 @@ import org.gngtree.formats.storage.InputFile;
  *
  * @param hasDoubledLineEnds whether the first line ends with CR CR LF, as Python's {@code csv} writes it in text mode on
  *     Windows, so that an empty line follows each record
+ * @param lineNumbers the first line of each record. Unlike its index, it does not depend on the separator
  * @param spacedRecords the indexes of the records in which a space follows a separator
  * @param quotedRecords the indexes of the records with a field in quotes
  * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
@@ -29,6 +30,7 @@ record CsvSample(
         char separator,
         boolean hasDoubledLineEnds,
         List<List<String>> records,
+        List<Long> lineNumbers,
         BitSet spacedRecords,
         BitSet quotedRecords,
         boolean hasInvalidQuotes,
@@ -110,6 +112,14 @@ record CsvSample(
         return separator == ' ' || (spacedRecords.get(index) && !spacedRecords.get(index + 1));
     }
 
+    /** Returns whether a blank line, such as that below a block of metadata, lies between two records. */
+    boolean hasBlankLineBetween(int firstIndex, int secondIndex) {
+        long recordLineCount = records.subList(firstIndex, secondIndex).stream()
+                .mapToLong(fields -> String.join(",", fields).lines().count() + (hasDoubledLineEnds ? 1 : 0))
+                .sum();
+        return lineNumbers.get(secondIndex) - lineNumbers.get(firstIndex) > recordLineCount;
+    }
+
     boolean isComment(int index) {
         return CsvRecords.isComment(records.get(index), separator);
     }
@@ -146,9 +156,9 @@ record CsvSample(
                 candidates.stream().filter(CsvSample::hasListColumn).toList();
         List<CsvSample> finalists = withLists.isEmpty() ? candidates : withLists;
         // A space would cut a value out of a column name such as "PC 1".
-        int headerEnd = finalists.stream()
+        long headerEnd = finalists.stream()
                 .filter(sample -> sample.separator != ' ')
-                .mapToInt(CsvSample::findHeaderEnd)
+                .mapToLong(CsvSample::findHeaderEnd)
                 .max()
                 .orElse(0);
         List<Long> scores = finalists.stream()
@@ -162,23 +172,30 @@ record CsvSample(
         return separator != ' ' && hasField(DecimalNumbers::isList);
     }
 
-    /** Returns the index of the first row if it has several fields and the preceding record has as many names, or else 0. */
-    private int findHeaderEnd() {
+    /** Returns the line number of the first row if it has several fields and a preceding record has a name for each, or else 0. */
+    private long findHeaderEnd() {
         int index = findRecord(CsvSample::hasValue);
         if (index == 0 || index == records.size()) {
             return 0;
         }
         int fieldCount = records.get(index).size();
-        return fieldCount > 1 && records.get(index - 1).size() == fieldCount ? index : 0;
+        boolean hasHeader = records.subList(0, index).stream().anyMatch(fields -> fields.size() >= fieldCount);
+        return fieldCount > 1 && hasHeader ? lineNumbers.get(index) : 0;
     }
 
-    private long computeScore(int startIndex) {
+    private long computeScore(long firstLineNumber) {
         long score = 0;
-        for (int index = startIndex; index < records.size(); index++) {
+        for (int index = 0; index < records.size(); index++) {
             List<String> fields = records.get(index);
-            long valueCount = fields.stream().filter(DecimalNumbers::isValue).count();
+            // In "1,5 200,5", a comma would yield as many values as the space.
+            long valueCount = fields.stream()
+                    .filter(field -> DecimalNumbers.isValue(field)
+                            && !(separator == ',' && DecimalNumbers.isGroupedNumber(field)))
+                    .count();
             long textCount = fields.stream().filter(field -> !field.isEmpty()).count() - valueCount;
-            if (valueCount > 0 && !(separator == ' ' && CsvRecords.isComment(fields, separator))) {
+            if (lineNumbers.get(index) >= firstLineNumber
+                    && hasValue(fields)
+                    && !(separator == ' ' && CsvRecords.isComment(fields, separator))) {
                 // A space also splits titles and labels, so its text fields weigh more.
                 score += 2 * valueCount - textCount * (separator == ' ' ? 4 : 1) + RECORD_SCORE;
             }
@@ -192,6 +209,7 @@ record CsvSample(
                 .matcher(new String(prefix, StandardCharsets.ISO_8859_1))
                 .lookingAt();
         List<List<String>> sample = new ArrayList<>();
+        List<Long> lineNumbers = new ArrayList<>();
         BitSet spacedRecords = new BitSet();
         BitSet quotedRecords = new BitSet();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
@@ -201,11 +219,13 @@ record CsvSample(
                             separator,
                             hasDoubledLineEnds,
                             sample,
+                            lineNumbers,
                             spacedRecords,
                             quotedRecords,
                             /* hasInvalidQuotes= */ false,
                             /* isWholeFile= */ false);
                 }
+                lineNumbers.add(records.getLineNumber());
                 spacedRecords.set(sample.size(), fields.stream().skip(1).anyMatch(field -> field.startsWith(" ")));
                 quotedRecords.set(sample.size(), records.hasQuotedField());
                 sample.add(fields.stream().map(CsvRecords::stripField).toList());
@@ -216,6 +236,7 @@ record CsvSample(
                     separator,
                     hasDoubledLineEnds,
                     sample,
+                    lineNumbers,
                     spacedRecords,
                     quotedRecords,
                     /* hasInvalidQuotes= */ true,
@@ -225,11 +246,13 @@ record CsvSample(
         if (!isWholeFile && !sample.isEmpty()) {
             // The prefix may end within this record.
             sample.removeLast();
+            lineNumbers.removeLast();
         }
         return new CsvSample(
                 separator,
                 hasDoubledLineEnds,
                 sample,
+                lineNumbers,
                 spacedRecords,
                 quotedRecords,
                 /* hasInvalidQuotes= */ false,

@@ -6,6 +6,10 @@ import tools.jackson.core.io.NumberInput;
 /** Parses the numbers of text formats. */
 final class DecimalNumbers {
     private static final Pattern NUMBER = Pattern.compile("[-+\u2212]?(\\d[\\d.,]*|[.,]\\d+)([eE][-+\u2212]?\\d+)?");
+    /** Has spaces or apostrophes between the thousands. */
+    private static final Pattern GROUPED_NUMBER =
+            Pattern.compile("[-+\u2212]?[1-9]\\d{0,2}([ \u2009\u202f'\u2019]\\d{3})++([.,]\\d+)?");
+
     /** Excludes {@code Na}, which is the header of a sodium column. */
     private static final Pattern MISSING_VALUE =
             Pattern.compile("(?i)[-+]?(nan|inf|infinity)|(?-i:NA|na)|n/a|null|none|#[a-z/0]+[!?]|#n/a|#nv");
@@ -24,7 +28,10 @@ final class DecimalNumbers {
 
     /** Returns whether {@code text} is a number in any notation, a list of numbers, or the marker of a missing one. */
     static boolean isValue(String text) {
-        return isNumber(text) || isList(text) || MISSING_VALUE.matcher(text).matches();
+        return isNumber(text)
+                || isGroupedNumber(text)
+                || isList(text)
+                || MISSING_VALUE.matcher(text).matches();
     }
 
     static boolean isPlaceholder(String text) {
@@ -44,6 +51,11 @@ final class DecimalNumbers {
 
     static boolean isNumber(String text) {
         return NUMBER.matcher(text).matches();
+    }
+
+    /** Such a number is never parsed, but shows that its line is a row. */
+    static boolean isGroupedNumber(String text) {
+        return GROUPED_NUMBER.matcher(text).matches();
     }
 
     /** Returns the number of characters after the decimal mark of {@code number}, including those of an exponent. */

@@ -1,6 +1,7 @@
 package org.gngtree.formats;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,39 @@ record HeaderLevels(List<String> names, int lastIndex) {
                 || sample.separator() == ' ') {
             return Optional.empty();
         }
+        return searchLevels(sample, records, valuesIndex, options)
+                .or(() -> searchLevels(sample, fillMergedCells(sample, valuesIndex), valuesIndex, options));
+    }
+
+    /** A spreadsheet writes the name of merged cells only in the first one. Above repeated names, the others get it too. */
+    private static List<List<String>> fillMergedCells(CsvSample sample, int valuesIndex) {
+        List<List<String>> records = new ArrayList<>(sample.records());
+        for (int index = valuesIndex - 2; index >= 0; index--) {
+            List<String> nextLine = records.get(index + 1);
+            List<String> line = new ArrayList<>(records.get(index));
+            boolean isTitle = line.stream().filter(name -> !name.isEmpty()).count() < 2
+                    || sample.hasBlankLineBetween(index, index + 1);
+            if (isTitle
+                    || CsvHeader.hasDistinctNames(
+                            nextLine.stream().filter(name -> !name.isEmpty()).toList())) {
+                continue;
+            }
+            line.addAll(Collections.nCopies(Math.max(nextLine.size() - line.size(), 0), ""));
+            for (int column = 1; column < nextLine.size(); column++) {
+                if (line.get(column).isEmpty() && !nextLine.get(column).isEmpty()) {
+                    line.set(column, line.get(column - 1));
+                }
+            }
+            records.set(index, line);
+        }
+        return records;
+    }
+
+    private static Optional<HeaderLevels> searchLevels(
+            CsvSample sample, List<List<String>> records, int valuesIndex, ReadOptions options) {
         int columnCount = records.get(valuesIndex).size();
         for (int lastIndex = valuesIndex - 1; ; lastIndex--) {
-            Optional<HeaderLevels> levels = joinLevels(sample, lastIndex, columnCount, options);
+            Optional<HeaderLevels> levels = joinLevels(sample, records, lastIndex, columnCount, options);
             List<String> line = records.get(lastIndex);
             // The levels can precede units, a comment, or a row that SkippedLineCheck refuses.
             boolean canFollowLevels =
@@ -38,8 +69,7 @@ record HeaderLevels(List<String> names, int lastIndex) {
     }
 
     private static Optional<HeaderLevels> joinLevels(
-            CsvSample sample, int lastIndex, int columnCount, ReadOptions options) {
-        List<List<String>> records = sample.records();
+            CsvSample sample, List<List<String>> records, int lastIndex, int columnCount, ReadOptions options) {
         int firstIndex = lastIndex + 1;
         // A record omits its trailing empty fields, so the last lines can be short.
         while (firstIndex > 0 && records.get(firstIndex - 1).size() < columnCount) {
@@ -96,9 +126,11 @@ record HeaderLevels(List<String> names, int lastIndex) {
         }
         int valuesIndex = sample.findFirstValues();
         for (int index = 0; index < valuesIndex; index++) {
-            List<String> line = sample.records().get(index);
-            boolean isTitle = index < headerIndex && !line.getFirst().isEmpty();
-            if (index == headerIndex || isTitle || sample.isComment(index)) {
+            List<String> line = sample.getNames(index);
+            boolean isFreeText = sample.isComment(index)
+                    || (index < headerIndex && !line.getFirst().isEmpty());
+            boolean isLevel = line.size() == names.size() && !CsvHeader.hasDistinctNames(line);
+            if (index == headerIndex || (isFreeText && !isLevel)) {
                 continue;
             }
             Map<String, String> fieldsByName = new HashMap<>();

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * rows in every column, by its notation or by its magnitude. See journal/K7-ambiguous-text.md.
  */
 final class NumericHeaderCheck {
-    private static final int MIN_COLUMN_COUNT = 3;
+    private static final int MIN_COLUMN_COUNT = 2;
     private static final int MIN_ROW_COUNT = 5;
     private static final int MIN_VALUE_COUNT = 24;
 
@@ -20,12 +20,12 @@ final class NumericHeaderCheck {
 
     private NumericHeaderCheck() {}
 
-    /** Checks a file in which no header was found or requested. */
+    /** Checks a file in which no header was found or requested. Pandas names a single column 0. */
     static void checkFirstRow(String location, List<List<String>> rows, int[] vectorIndexes)
             throws InvalidVectorFileException {
-        if (vectorIndexes.length >= MIN_COLUMN_COUNT
-                && rows.size() >= MIN_ROW_COUNT
+        if (rows.size() >= MIN_ROW_COUNT
                 && rows.size() * vectorIndexes.length >= MIN_VALUE_COUNT
+                && (vectorIndexes.length >= MIN_COLUMN_COUNT || rows.getFirst().equals(List.of("0")))
                 && startsWithHeader(rows, vectorIndexes)) {
             throw new InvalidVectorFileException(
                     location,

@@ -2,7 +2,6 @@ package org.gngtree.formats;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -70,18 +69,9 @@ final class SeparatorCheck {
         if (innerSeparator.equals("\t") || (separator == ' ' && !innerSeparator.equals("|"))) {
             return true;
         }
-        if (innerSeparator.equals(" ") && areCategories(texts, values, coordinates)) {
-            return false;
-        }
         return coordinateDigitCount == 0
                 ? !innerSeparator.equals(" ")
                 : digitCount > 0 && 2 * digitCount >= coordinateDigitCount;
-    }
-
-    /** Labels such as {@code cal 7.62} repeat while the coordinates vary. Whole numbers such as {@code 1.0} can be an axis of flags. */
-    private static boolean areCategories(List<String> texts, List<String> values, List<String> coordinates) {
-        return 2 * Set.copyOf(texts).size() <= Set.copyOf(coordinates).size()
-                && values.stream().anyMatch(value -> DecimalNumbers.parseNumber(value, '.') % 1 > 0);
     }
 
     private static boolean isCounter(List<String> values) {

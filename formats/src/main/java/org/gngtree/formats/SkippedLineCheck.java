@@ -3,6 +3,7 @@ package org.gngtree.formats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * row would change the ids of all later ones. See journal/K47-rows-without-coordinates.md.
  */
 final class SkippedLineCheck {
+    /** A measurement below the detection limit. Among other names, {@code ND} is one too, so these are no placeholders. */
+    private static final Pattern NOT_DETECTED = Pattern.compile("(?i)n\\.[ad]\\.?|(?-i:ND)|bdl|< ?(lo[dq]|0[.,]\\d+)");
+
     private final String location;
     private final CsvLayout layout;
     private final CsvRecords records;
@@ -78,8 +82,10 @@ final class SkippedLineCheck {
 
     private boolean hasVectorText(List<String> fields) {
         return Arrays.stream(layout.columns().vectorIndexes())
-                .anyMatch(index -> index < fields.size()
-                        && !DecimalNumbers.isPlaceholder(CsvRecords.stripField(fields.get(index))));
+                .filter(index -> index < fields.size())
+                .mapToObj(index -> CsvRecords.stripField(fields.get(index)))
+                .anyMatch(field -> !DecimalNumbers.isPlaceholder(field)
+                        && !NOT_DETECTED.matcher(field).matches());
     }
 
     private InvalidVectorFileException createError(long rowNumber, long lineNumber, String problem) {

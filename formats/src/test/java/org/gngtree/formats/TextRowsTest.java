@@ -67,6 +67,9 @@ class TextRowsTest {
                 Arguments.of("a 0.5,1.5,2.5\na 3.5,4.5,5.5\n", "1", "two separators"),
                 Arguments.of(joinRows(row -> "a 0.0,0.0," + row + ".5"), "1", "two separators"),
                 Arguments.of(joinRows(row -> "a 1.0," + row + ".5,2.5"), "1", "two separators"),
+                Arguments.of(joinRows(row -> "a 0.5," + row + ".5,2.5"), "1", "two separators"),
+                Arguments.of("cal 7.62,1.5,2\ncal 7.62,3,4\n", "1", "two separators"),
+                Arguments.of("1.5,0.5 mg\n2,0.5 mg\n3,2.5 mg\n4,2.5 mg\n", "2", "two separators"),
                 // Spaces do not show which field is missing
                 Arguments.of("x y key\n0.5 1.5 7\n 2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
                 Arguments.of("x y key\n0.5 1.5 7\n2.5 8\n", "key", "row 1 (line 3) has 2 fields"),
@@ -134,8 +137,6 @@ class TextRowsTest {
                 Arguments.of("w, x, y, z\n,,,mm\n1.5,2,3,4\n", null),
                 Arguments.of("Glass, Oslo, raw\n,x,y\n0,1.5,2\n1,3,4\n", null),
                 Arguments.of("Glass, Oslo, raw\n,x,y\n17,1.5,2\n4,3,4\n", null),
-                Arguments.of("cal 7.62,1.5,2\ncal 7.62,3,4\n", "1"),
-                Arguments.of("1.5,0.5 mg\n2,0.5 mg\n3,2.5 mg\n4,2.5 mg\n", "2"),
                 Arguments.of(",w,w\nmethod,p,q\nname,,\na,1.5,2\nb,3,4\n", "1"),
                 Arguments.of(",Draft\nFe%,Ni%\n1.5,2\n3,4\n", null),
                 Arguments.of(",Draft\nwidth,width\n1.5,2\n3,4\n", null),
