@@ -5,7 +5,7 @@ its first line, its commas or its columns mean. Each fix refuses on further evid
 
 | Symptom | Now refused | Remains |
 |---|---|---|
-| A header of wavelengths became a row | `NumericHeaderCheck`: a strictly sorted first row of at least three values that, in every column, is the only integer or lies two ranges from the other values | A header that resembles the rows equals a headerless file |
+| A header of wavelengths became a row | `NumericHeaderCheck`: a strictly sorted first row of at least two values that, in every column, is the only integer or lies two ranges from the other values | A header that resembles the rows equals a headerless file |
 | An identifier became an axis | Integers beside fractional columns under a name such as `specimen`, `batch no` or `group`, whatever their order | A key that repeats in no order, under another name, equals a count or a year |
 | `height_mm,width_mm` was read by position into `width,height` | `ColumnOrder`: a word that identifies one column in both lists, at different indexes | Names without a common word, such as translations |
 | `0,34 / 1,25 / 2,5` became two integers | Nothing new | These bytes are also a valid file of two integer columns. Longer files of two decimals contain a line like `1,05` and were refused already |
