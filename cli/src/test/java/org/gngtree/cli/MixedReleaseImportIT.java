@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.api.ImportSession;
@@ -80,6 +83,33 @@ class MixedReleaseImportIT extends ImportFixture {
 
         assertRowCount(runImport(renamed), 1);
         assertRowCount(runImport(renamed), 2);
+    }
+
+    /** Release 0.3.0 recorded the units as the names of the axes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1.csv.gz", "archive/first.csv.gz"})
+    void compressedFirstFileNamesTheAxes(String compressedName) throws IOException {
+        try (GngTreeClient client = createClient()) {
+            ImportRequest request = new ImportRequest(2, 1).withSchema(List.of("mm", "mm"), false);
+            long importId = client.beginImport(dataset, request, null).id();
+            client.uploadChunk(importId, 0, directory.resolve("1.csv").toString(), new byte[2 * Float.BYTES]);
+            client.commitImport(importId, 1);
+            writeCompressedFile(compressedName, "height,width\nmm,mm\n0.0,0.0\n");
+            Path second = writeFile("2.csv", "width,height\n4.5,3.5\n");
+
+            assertRowCount(compressedName.startsWith("1") ? runImport(second) : importNewFiles(), 2);
+            assertThat(client.getRow(dataset, 1).vector()).containsExactly(3.5f, 4.5f);
+
+            writeCompressedFile("2.csv.gz", Files.readString(second));
+            Files.delete(second);
+            assertRowCount(importNewFiles(), 2);
+        }
+    }
+
+    private void writeCompressedFile(String name, String text) throws IOException {
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(writeFile(name, "")))) {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     /** Sends the opening request of releases 0.2.0 and 0.3.0 for a file with the contents of the dataset's first one. */

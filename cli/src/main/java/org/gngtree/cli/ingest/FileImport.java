@@ -98,7 +98,7 @@ public final class FileImport {
             checkFileCount(inputs.size());
             // Inspection comes first, because it refuses most invalid files after a few bytes.
             List<VectorFile> files = VectorFiles.inspectFiles(inputs, options);
-            Optional<ReadOptions> reordered = findUnrecordedOrder(files, existing);
+            Optional<ReadOptions> reordered = findUnrecordedOrder(files, existing, Map.of());
             if (reordered.isPresent()) {
                 files = VectorFiles.inspectFiles(inputs, reordered.get());
             }
@@ -108,7 +108,8 @@ public final class FileImport {
         FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs);
         List<FileIdentity> identities = listIdentities(existing);
         FileSelection selection = new FileSelection(settings.dataset(), inputs, options, fingerprints, identities);
-        Optional<ReadOptions> reordered = findUnrecordedOrder(selection.getNewFiles(), existing);
+        Optional<ReadOptions> reordered =
+                findUnrecordedOrder(selection.getNewFiles(), existing, selection.getInputsByFileId());
         if (reordered.isPresent()) {
             selection = new FileSelection(settings.dataset(), inputs, reordered.get(), fingerprints, identities);
         }
@@ -183,7 +184,8 @@ public final class FileImport {
     }
 
     /** Returns options with the column order of the dataset's first file, if only that relates {@code files} to the axes. */
-    private Optional<ReadOptions> findUnrecordedOrder(List<VectorFile> files, Optional<DatasetStatus> existing)
+    private Optional<ReadOptions> findUnrecordedOrder(
+            List<VectorFile> files, Optional<DatasetStatus> existing, Map<Long, InputFile> inputsByFileId)
             throws IOException {
         if (existing.filter(dataset ->
                         dataset.rowCount() > 0 && UnrecordedNames.hasUnrelatedNames(files, dataset.columnNames()))
@@ -192,7 +194,8 @@ public final class FileImport {
         }
         Optional<List<String>> names = client.listFileIdentities(settings.dataset()).stream()
                 .findFirst()
-                .flatMap(firstFile -> UnrecordedNames.findNames(firstFile, files, settings));
+                .flatMap(firstFile ->
+                        UnrecordedNames.findNames(firstFile, inputsByFileId.get(firstFile.id()), files, settings));
         if (names.isEmpty()) {
             VectorFiles.checkPositions(files);
         }

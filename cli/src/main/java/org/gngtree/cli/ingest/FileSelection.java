@@ -2,6 +2,7 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ final class FileSelection {
     private final List<VectorFile> newFiles = new ArrayList<>();
     private final List<String> messages = new ArrayList<>();
     private final List<InputFile> knownInputs = new ArrayList<>();
+    private final Map<Long, InputFile> inputsByFileId = new HashMap<>();
     private final Set<String> matchedFingerprints = new HashSet<>();
     private final Set<List<FileIdentity.ChunkChecksums>> matchedChunks = new HashSet<>();
     private final String dataset;
@@ -67,6 +69,11 @@ final class FileSelection {
         return newFiles;
     }
 
+    /** Returns the skipped inputs by the id of the dataset's file that has their contents. */
+    Map<Long, InputFile> getInputsByFileId() {
+        return inputsByFileId;
+    }
+
     /** Returns what to tell the user once the new files are committed. */
     List<String> getMessages() {
         return messages;
@@ -80,6 +87,7 @@ final class FileSelection {
 
     private void recordSkip(InputFile input, FileIdentity known) {
         knownInputs.add(input);
+        inputsByFileId.putIfAbsent(known.id(), input);
         Optional.ofNullable(known.fingerprint()).ifPresent(matchedFingerprints::add);
         matchedChunks.add(known.chunks());
         if (known.removed()) {

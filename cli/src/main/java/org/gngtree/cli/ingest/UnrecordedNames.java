@@ -2,7 +2,9 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.ColumnOrder;
 import org.gngtree.formats.ReadOptions;
@@ -11,6 +13,7 @@ import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.InputLocations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the names of a dataset's axes in its first file, if the release that imported it has missed its header. See
@@ -28,19 +31,33 @@ final class UnrecordedNames {
     }
 
     /**
-     * Returns the column names of {@code firstFile}, if it is still at its location with the stored rows, and one of
-     * {@code files} cannot be related to those names by position.
+     * Returns the column names of {@code firstFile}, if one of {@code files} cannot be related to them by position.
+     * The names come from a file with the stored rows: at the recorded location, compressed there, or {@code skippedCopy}.
      */
     static Optional<List<String>> findNames(
-            FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
+            FileIdentity firstFile,
+            @Nullable InputFile skippedCopy,
+            List<VectorFile> files,
+            FileImport.Settings settings) {
+        return Stream.of(
+                        firstFile.name(),
+                        firstFile.name() + ".gz",
+                        skippedCopy == null ? null : skippedCopy.getLocation())
+                .filter(Objects::nonNull)
+                .distinct()
+                .flatMap(location -> readNames(location, firstFile, files, settings).stream())
+                .findFirst();
+    }
+
+    private static Optional<List<String>> readNames(
+            String location, FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
         ReadOptions options = settings.readOptions();
-        if (firstFile.chunks().isEmpty()
-                || VectorFormat.findFormat(firstFile.name()).isEmpty()) {
+        if (firstFile.chunks().isEmpty() || VectorFormat.findFormat(location).isEmpty()) {
             return Optional.empty();
         }
         try {
             InputFile input = new InputLocations(settings.s3Access(), VectorFormat::isVectorFile, _ -> {})
-                    .expandLocations(List.of(firstFile.name()))
+                    .expandLocations(List.of(location))
                     .getFirst();
             List<String> names = VectorFiles.readColumnNames(input, options);
             boolean isDecisive = files.stream()
