@@ -1,6 +1,6 @@
 # K5: `--skip-imported` appended a renamed partial copy
 
-**Found by** the project's own records ([file-identity](file-identity.md)). **Fixed, except for reordered or largely deleted rows.**
+**Found by** the project's own records ([file-identity](file-identity.md)). **Fixed, except for excerpts and some reordered copies of another length.**
 
 **Symptom.** A file of 100 rows was appended beside a copy of its first 60 under another name, if the copy ended inside a number or came second. And if an earlier
 release had recorded the name of a link, the link's new target was refused as a changed file.
@@ -15,13 +15,20 @@ That first version missed a file whose first row had changed, or which had at mo
 and seeks both anchors among the first 1,024 rows of a new file. A match aligns the files, and the samples start there. The common rows must be half of the shorter file,
 because runs that start and end with the same reference rows overlap too. A file of at most four rows is compared whole, apart from its last value.
 
+That still missed a sorted or shuffled copy. The check now seeks both anchors in the whole new file, and if it finds them, 16 evenly spaced rows of the held file. It refuses the file if all occur,
+and three quarters of them exactly once: with few distinct rows, unrelated files contain each other's rows, but repeatedly. It reads a file whole only if that fits one chunk or
+has the row count of a held file, since the command would otherwise read everything that `--on-workers` is meant to spare it.
+
 **Rejected.** A hash of the first rows in the fingerprint: it would protect only future imports, and change the keys of interrupted ones.
 
-**What remains.** A renamed file whose rows were reordered, or which has lost both anchors. The stored checksums depend on each row's position, so
+**What remains.** A renamed file that has lost both anchors, and a reordered one that has lost a sampled row, is shorter, or is longer and exceeds a chunk. More anchors would
+narrow that, at one request per held file each, but an excerpt can lie between any two. The stored checksums depend on each row's position, so
 recognizing any overlap needs an index of all stored rows, or a read of all of them by every command. A version is no such index: it lacks the files since the last build.
 A few equal values, such as one row of zeros, are no evidence of a copy.
 
 **Cost.** A command with new files makes two row requests per held file, 16 at a time. It fails while the chunk of such a row is unreadable.
+It parses small new files once more, and so every new file with the row count of a held one, in one thread and also with `--on-workers`.
 
 **Tests.** In `RepeatedImportIT`: `renamedPartialCopyIsRefused`, `renamedFileWithAnotherFirstRowIsRefused`, `renamedPartialCopyOfThreeRowsIsRefused`, `fileThatSharesOnlyItsFirstRowsIsAppended`,
-`filesWithTheSameReferenceRowsAreAppended` and `newTargetOfARecordedLinkIsAppended`. `renamedFileWithReorderedRowsIsRefused` is expected to fail.
+`filesWithTheSameReferenceRowsAreAppended`, `newTargetOfARecordedLinkIsAppended`, `renamedFileWithReorderedRowsIsRefused`, `renamedFileWithShuffledRowsIsRefused` and
+`filesWithFewDistinctRowsAreAppended`. `renamedExcerptIsRefused` is expected to fail.

@@ -8,8 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gngtree.api.ApiJson;
@@ -380,8 +383,43 @@ class RepeatedImportIT extends ImportFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 5", "3000, 3000", "3000, 4000"})
+    void renamedFileWithShuffledRowsIsRefused(int heldRowCount, int newRowCount) throws IOException {
+        writeFile("1.csv", formatRows(0, heldRowCount));
+        assertRowCount(importNewFiles(), heldRowCount);
+        List<String> lines = new ArrayList<>(formatRows(0, newRowCount).lines().toList());
+        Collections.shuffle(lines, new Random(1));
+        writeFile("2.csv", String.join("\n", lines));
+
+        importNewFiles().assertFailure("2.csv", "--id 1");
+    }
+
     @Test
-    @ExpectedToFail("K5: a renamed file whose rows were reordered counts as a new one")
+    void filesWithFewDistinctRowsAreAppended() throws IOException {
+        Random random = new Random(1);
+        for (int day = 1; day <= 3; day++) {
+            writeFile(
+                    day + ".csv",
+                    random.ints(500, 0, 40)
+                            .mapToObj(row -> formatRows(row, row + 1))
+                            .collect(Collectors.joining()));
+
+            assertRowCount(importNewFiles(), 500L * day);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K5: a renamed file that has lost most of its first rows counts as a new one")
+    void renamedExcerptIsRefused() throws IOException {
+        writeFile("1.csv", formatRows(0, 100));
+        assertRowCount(importNewFiles(), 100);
+        writeFile("2.csv", formatRows(60, 90));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+
+    @Test
     void renamedFileWithReorderedRowsIsRefused() throws IOException {
         writeFile("1.csv", formatRows(0, 100));
         assertRowCount(importNewFiles(), 100);

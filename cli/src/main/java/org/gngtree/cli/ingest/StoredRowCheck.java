@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,8 +12,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ImportSession;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.RowChecksum;
@@ -20,7 +23,7 @@ import org.gngtree.formats.VectorFile;
 
 /**
  * Refuses a new file that shares its rows with a file of the dataset although no checksum matches, as a renamed partial
- * copy does. It compares samples with the stored rows. See journal/K5-renamed-partial-copy.md.
+ * or sorted copy does. It compares samples with the stored rows. See journal/K5-renamed-partial-copy.md.
  */
 final class StoredRowCheck {
     private static final int THREAD_COUNT = 16;
@@ -35,8 +38,12 @@ final class StoredRowCheck {
     /** The anchors of held files are sought among so many rows at the start of a new file. */
     private static final int MAX_SEARCHED_ROW_COUNT = 1024;
 
+    /** A file with more values, which exceed one chunk, is read whole only if a held file has its row count. */
+    private static final int MAX_SCANNED_VALUE_COUNT = ImportSession.MAX_CHUNK_BYTES / Float.BYTES;
+
     private final ClusterApi client;
     private final String dataset;
+    private final List<ImportedFile> presentFiles;
     private final Map<Long, RowHashes> storedHashesById = new ConcurrentHashMap<>();
     private final Map<Long, List<Anchor>> anchorsByHash;
 
@@ -59,8 +66,8 @@ final class StoredRowCheck {
     StoredRowCheck(ClusterApi client, String dataset, List<ImportedFile> files) {
         this.client = client;
         this.dataset = dataset;
-        anchorsByHash = files.stream()
-                .filter(file -> !file.removed())
+        presentFiles = files.stream().filter(file -> !file.removed()).toList();
+        anchorsByHash = presentFiles.stream()
                 .flatMap(StoredRowCheck::listAnchors)
                 .gather(Gatherers.<Anchor, Map.Entry<Long, Anchor>>mapConcurrent(
                         THREAD_COUNT,
@@ -104,6 +111,70 @@ final class StoredRowCheck {
                 }
             }
         }
+        checkReorderedRows(file);
+    }
+
+    /** Refuses a {@code file} that has the rows of a held file in any order. */
+    private void checkReorderedRows(VectorFile file) throws IOException {
+        boolean isSmall = file.rowCount() * file.dimension() <= MAX_SCANNED_VALUE_COUNT;
+        List<ImportedFile> candidates = presentFiles.stream()
+                .filter(known -> known.rowCount() == file.rowCount()
+                        ? known.rowCount() >= MIN_MATCH_COUNT
+                        : isSmall && known.rowCount() >= MAX_SAMPLE_COUNT && known.rowCount() < file.rowCount())
+                .toList();
+        Map<Long, Integer> anchorCounts = countRows(file, candidates.isEmpty() ? Set.of() : anchorsByHash.keySet());
+        Map<ImportedFile, Set<Long>> samplesByFile = new LinkedHashMap<>();
+        for (ImportedFile known : candidates) {
+            if (listAnchors(known)
+                    .allMatch(anchor -> anchorCounts.containsKey(
+                            hashStoredRow(known, anchor.row()).whole()))) {
+                samplesByFile.put(known, hashStoredSamples(known));
+            }
+        }
+        Map<Long, Integer> sampleCounts = countRows(
+                file, samplesByFile.values().stream().flatMap(Set::stream).collect(Collectors.toSet()));
+        for (Map.Entry<ImportedFile, Set<Long>> entry : samplesByFile.entrySet()) {
+            // Rows that repeat within a file, as those of a few categories do, also occur in unrelated files.
+            long uniqueCount = entry.getValue().stream()
+                    .filter(hash -> sampleCounts.getOrDefault(hash, 0) == 1)
+                    .count();
+            if (sampleCounts.keySet().containsAll(entry.getValue())
+                    && uniqueCount >= Math.max(MIN_MATCH_COUNT, countSamples(entry.getKey()) * 3 / 4)) {
+                throw createError(file, entry.getKey(), "has only sample rows that this file contains too");
+            }
+        }
+    }
+
+    private static long countSamples(ImportedFile known) {
+        return Math.min(known.rowCount(), MAX_SAMPLE_COUNT);
+    }
+
+    /** The samples are evenly spaced from the first row to the last. */
+    private Set<Long> hashStoredSamples(ImportedFile known) {
+        long sampleCount = countSamples(known);
+        return LongStream.range(0, sampleCount)
+                .mapToObj(index -> hashStoredRow(known, index * (known.rowCount() - 1) / (sampleCount - 1))
+                        .whole())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the number of rows in {@code file} for each of {@code hashes} that occurs there. */
+    private static Map<Long, Integer> countRows(VectorFile file, Set<Long> hashes) throws IOException {
+        Map<Long, Integer> counts = new HashMap<>();
+        if (hashes.isEmpty()) {
+            return counts;
+        }
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            for (long firstRow = 0; firstRow < file.rowCount(); firstRow += MAX_SEARCHED_ROW_COUNT) {
+                int rowCount = (int) Math.min(MAX_SEARCHED_ROW_COUNT, file.rowCount() - firstRow);
+                RowRange rows = RowRange.readRows(cursor, firstRow, rowCount, file.dimension());
+                IntStream.range(0, rowCount)
+                        .mapToObj(row -> hashRow(rows.copyRow(row)))
+                        .filter(hashes::contains)
+                        .forEach(hash -> counts.merge(hash, 1, Integer::sum));
+            }
+        }
+        return counts;
     }
 
     /** Excludes most chance matches of an anchor with one request per held file. */
