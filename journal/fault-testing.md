@@ -50,6 +50,14 @@ caught again, with 105 and 2 violations.
 The workload alone would hardly have caught the partial answer: its clients wait on the isolated nodes. The scenario
 therefore sends one query for all rows itself.
 
+In a run for 0.4.0, three patches no longer showed their violation. No scenario, check or expected property was changed.
+
+| Patch | Cause | Repair |
+|---|---|---|
+| `skipped-blob-fsync` | `commitAs` had gained a `try`, and `patch` applied the hunk with fuzz to the disk probe's fsync instead | The hunk is regenerated, and the script passes `--fuzz=0`, so that such a patch fails to apply |
+| `progress-reset` | `ProgressReporter` commits a fraction only if it is higher, so a lower one reached the catalog only together with another change, such as that of `waiting_reason` | The patch also commits a lower fraction |
+| `early-vote` | The stale coordinators did elect a leader, but `HistoryGuard` stopped it before any status read could show the loss. Only queries did, as `VERSION_ORDER` | The patch also removes the comparison with the applied revision |
+
 ### Failures that were not the system's
 
 | Failure | Cause | Change |
