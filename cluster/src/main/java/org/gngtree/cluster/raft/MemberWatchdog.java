@@ -14,13 +14,16 @@ import org.slf4j.LoggerFactory;
  */
 final class MemberWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
-    private static final int FAILURE_CHECK_COUNT = 120;
+    static final int FAILURE_CHECK_COUNT = 120;
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberWatchdog.class);
 
     private final RatisMember member;
     private final StallDetector detector = new StallDetector();
 
     private CompletableFuture<StallDetector.Progress> progress;
+
+    /** The checks of the current stall that precede the end of a snapshot's decoding, which can take minutes. */
+    private int decodingCheckCount;
 
     MemberWatchdog(RatisMember member) {
         this.member = member;
@@ -38,7 +41,10 @@ final class MemberWatchdog {
         if (current != null) {
             progress = readProgress(division);
         }
-        if (stalledCheckCount >= FAILURE_CHECK_COUNT) {
+        if (stalledCheckCount == 0 || ((StateMachineAdapter) division.getStateMachine()).isDecodingSnapshot()) {
+            decodingCheckCount = stalledCheckCount;
+        }
+        if (stalledCheckCount - decodingCheckCount >= FAILURE_CHECK_COUNT) {
             throw new IOException("the Raft storage has made no progress for "
                     + CHECK_INTERVAL.multipliedBy(stalledCheckCount).toSeconds() + " s: " + current);
         }

@@ -50,6 +50,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private LogEntryProto configuration = LogEntryProto.getDefaultInstance();
     private volatile @Nullable SnapshotInfo latestSnapshot;
     private volatile boolean installingSnapshot;
+    private volatile boolean isDecodingSnapshot;
     private boolean isClosed;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
 
@@ -83,6 +84,11 @@ final class StateMachineAdapter extends BaseStateMachine {
         return snapshotWriter.isIdle()
                 ? bytesSinceSnapshot.get() >= RatisSettings.SNAPSHOT_BYTE_COUNT
                 : snapshotWriter.hasResult();
+    }
+
+    /** Returns whether the state machine decodes a snapshot, which applies no entry but does not wait for the disk. */
+    boolean isDecodingSnapshot() {
+        return isDecodingSnapshot;
     }
 
     @Override
@@ -183,7 +189,12 @@ final class StateMachineAdapter extends BaseStateMachine {
             SnapshotFile snapshot = SnapshotFile.readFile(files.getFirst());
             recordRange(AppliedRange.fromPosition(
                     snapshot.position().term(), snapshot.position().index()));
-            stateMachine.restoreSnapshot(snapshot.state());
+            isDecodingSnapshot = true;
+            try {
+                stateMachine.restoreSnapshot(snapshot.state());
+            } finally {
+                isDecodingSnapshot = false;
+            }
             configuration = snapshot.configuration();
             SnapshotInfo info = describeSnapshot(files.getFirst(), snapshot.position());
             latestSnapshot = info;

@@ -13,6 +13,7 @@ final class RecordingStateMachine implements ReplicatedLog.StateMachine {
     private final List<Long> ids = new ArrayList<>();
     private volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<Void> encodingPermission = CompletableFuture.completedFuture(null);
+    private volatile CompletableFuture<Void> decodingPermission = CompletableFuture.completedFuture(null);
 
     synchronized List<Long> getIds() {
         return List.copyOf(ids);
@@ -28,6 +29,12 @@ final class RecordingStateMachine implements ReplicatedLog.StateMachine {
     CompletableFuture<Void> blockSnapshots() {
         encodingPermission = new CompletableFuture<>();
         return encodingPermission;
+    }
+
+    /** Blocks the decoding of every snapshot until the returned future is completed, as a large state would. */
+    CompletableFuture<Void> blockDecoding() {
+        decodingPermission = new CompletableFuture<>();
+        return decodingPermission;
     }
 
     @Override
@@ -51,6 +58,7 @@ final class RecordingStateMachine implements ReplicatedLog.StateMachine {
 
     @Override
     public synchronized void restoreSnapshot(byte[] snapshot) {
+        decodingPermission.join();
         ids.clear();
         for (ByteBuffer buffer = ByteBuffer.wrap(snapshot); buffer.hasRemaining(); ) {
             ids.add(buffer.getLong());
