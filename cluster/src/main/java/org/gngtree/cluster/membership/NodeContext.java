@@ -35,6 +35,7 @@ public record NodeContext(
                 scheduler,
                 rpc,
                 new HistoryMarker(runtime.disk(), scheduler));
+        catalogClient.addListener(new CatalogMemory(self.role(), scheduler, memory)::chargeCatalog);
         return new NodeContext(
                 self,
                 settings,

@@ -42,10 +42,15 @@ public enum MemoryPool {
     /** Decoded manifests and their routers, which can be read again from disk. It lies outside {@link #TOTAL_FRACTION}. */
     MANIFEST_CACHE(1.0 / 16, 0),
     /** Resident index files. */
-    SHARD_CACHE(3.0 / 7, 0);
+    SHARD_CACHE(3.0 / 7, 0),
+    /** The catalog above {@link #UNCHARGED_CATALOG_FRACTION}. It ignores its limit, and reduces what other pools can take. */
+    CATALOG(0, 0);
 
-    /** The limit of the other pools together. The rest is for {@link #MANIFEST_CACHE}, the catalog, send queues and the collector. */
+    /** The limit of the other pools together. The rest is for {@link #MANIFEST_CACHE}, a small catalog, send queues and the collector. */
     public static final double TOTAL_FRACTION = 7.0 / 8;
+
+    /** The part of the catalog that lies outside {@link #TOTAL_FRACTION}. */
+    public static final double UNCHARGED_CATALOG_FRACTION = 1.0 / 32;
 
     /** The part of {@link #SHARD_CACHE} that counts towards the total, and that other pools cannot reclaim. */
     static final double OWN_SHARD_CACHE_FRACTION = 3.0 / 16;
