@@ -19,7 +19,7 @@ Counting the replay in a memory pool was not built: it would have refused the re
 removed, two running voters of three were too few, and no query was answered. It now counts the voters of the log.
 
 **Result.** In the tester's first script the restarted coordinator became ready through a quorum read, with 664 MiB live on the running one against 624 MiB before
-the fault. That catalog is one of open imports; no quorum read was run with a million stored files.
+the fault. That catalog is one of open imports; [K62](K62-catalog-size.md) has a quorum read with a million stored files.
 
 **Cost.** A restarted coordinator that serves the read replays its log twice. One that is alone for 8 s replays it once, in vain.
 
