@@ -82,6 +82,25 @@ class FailedDiskTest {
         });
     }
 
+    /** The drain makes another worker read the chunk from the hung disk, before its worker counts as down. */
+    @Test
+    void copyFromADiskThatHangsContinuesAtAnotherSource() {
+        scripted.runScenario(() -> {
+            importChunk();
+            String drainedWorker = scripted.findFirstChunk().replicas().getLast();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            scripted.client.runWithRetries("drain", api -> api.setDraining(drainedWorker, true, null));
+            scripted.client.sleep(Duration.ofMinutes(5));
+
+            Blob chunk = scripted.findFirstChunk();
+            assertThat(chunk.replicas())
+                    .hasSize(3)
+                    .doesNotContain(failedWorker, drainedWorker)
+                    .allMatch(replica -> scripted.cluster.hasIntactFile(replica, chunk.name()));
+        });
+    }
+
     @Test
     void deletesTemporaryFilesOnceTheDiskIsWritableAgain() {
         scripted.runScenario(() -> {

@@ -33,7 +33,7 @@ public final class Peers {
         this.catalogClient = catalogClient;
     }
 
-    /** Calls {@code method} on {@code node}. */
+    /** Calls {@code method} on {@code node}. A long call fails once the leader keeps reporting the node as down. */
     public <Q, R> R callNode(String node, RpcMethod<Q, R> method, Q request) {
         Member member = catalogClient.getCatalog().members().get(node);
         if (member == null) {
@@ -43,7 +43,8 @@ public final class Peers {
             throw createRemovalError(node);
         }
         try {
-            R reply = rpc.callNode(member.descriptor(), method, request);
+            R reply =
+                    rpc.callNode(member.descriptor(), method, request, () -> catalogClient.hasHeartbeatTimedOut(node));
             failureNanoTimes.remove(node);
             return reply;
         } catch (ApiException error) {

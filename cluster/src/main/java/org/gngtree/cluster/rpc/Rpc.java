@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
@@ -29,6 +30,7 @@ public final class Rpc {
     private static final long MAX_QUEUED_BYTES = 48 << 20;
     private static final int MAX_PRODUCER_COUNT = 8;
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration DOWN_CHECK_INTERVAL = Duration.ofSeconds(15);
 
     private final String localAddress;
     private final Transport transport;
@@ -134,22 +136,28 @@ public final class Rpc {
 
     /** Like {@link #callAddress}, but {@code node} is unreachable if another node has taken its address. */
     public <Q, R> R callNode(NodeDescriptor node, RpcMethod<Q, R> method, Q request) {
-        return callTarget(node.address(), addDestination(method.name(), node.name()), method, request);
+        return callNode(node, method, request, () -> false);
+    }
+
+    /**
+     * Like the other overload, but also fails once {@code isDown} holds at two consecutive checks. The transport cannot detect
+     * a node whose handlers wait for a hung disk.
+     */
+    public <Q, R> R callNode(NodeDescriptor node, RpcMethod<Q, R> method, Q request, BooleanSupplier isDown) {
+        return callTarget(node.address(), addDestination(method.name(), node.name()), method, request, isDown);
     }
 
     /** Calls {@code method} at {@code address}, and throws {@link ApiException} for a local or remote failure. */
     public <Q, R> R callAddress(String address, RpcMethod<Q, R> method, Q request) {
-        return callTarget(address, method.name(), method, request);
+        return callTarget(address, method.name(), method, request, () -> false);
     }
 
-    private <Q, R> R callTarget(String address, String target, RpcMethod<Q, R> method, Q request) {
+    private <Q, R> R callTarget(
+            String address, String target, RpcMethod<Q, R> method, Q request, BooleanSupplier isDown) {
         byte[] requestBytes = method.requestCodec().encoder().apply(request);
         CompletableFuture<byte[]> future =
                 transport.sendRequest(address, method.purpose().trafficClass, target, requestBytes);
-        if (!tasks.awaitDone(future, method.timeout())) {
-            future.completeExceptionally(
-                    new IOException("no reply within " + method.timeout().toSeconds() + " s"));
-        }
+        awaitReply(future, method.timeout(), isDown);
         byte[] reply;
         try {
             reply = future.join();
@@ -167,6 +175,27 @@ public final class Rpc {
             trafficMeter.addBulkBytes(method, -reply.length, -requestBytes.length);
         }
         return decodeReply(address, method, reply);
+    }
+
+    /** Returns once {@code reply} is done, and fails it if it is no longer expected. */
+    private void awaitReply(CompletableFuture<byte[]> reply, Duration timeout, BooleanSupplier isDown) {
+        Duration remaining = timeout;
+        boolean wasDown = false;
+        while (remaining.compareTo(DOWN_CHECK_INTERVAL) > 0) {
+            if (tasks.awaitDone(reply, DOWN_CHECK_INTERVAL)) {
+                return;
+            }
+            remaining = remaining.minus(DOWN_CHECK_INTERVAL);
+            boolean isDownNow = isDown.getAsBoolean();
+            if (wasDown && isDownNow) {
+                reply.completeExceptionally(new IOException("it counts as down, and has not replied"));
+                return;
+            }
+            wasDown = isDownNow;
+        }
+        if (!tasks.awaitDone(reply, remaining)) {
+            reply.completeExceptionally(new IOException("no reply within " + timeout.toSeconds() + " s"));
+        }
     }
 
     /**

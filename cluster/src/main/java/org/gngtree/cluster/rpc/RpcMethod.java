@@ -10,7 +10,7 @@ public record RpcMethod<Q, R>(
 
     /**
      * The timeout of calls whose duration depends on the data. It is a last resort: the transport detects an unresponsive
-     * peer, and hedging replaces a slow one.
+     * peer, the leader one with a hung disk, and hedging replaces a slow one.
      */
     public static final Duration LONG_TIMEOUT = Duration.ofMinutes(30);
 
