@@ -58,6 +58,8 @@ In a run for 0.4.0, three patches no longer showed their violation. No scenario,
 | `progress-reset` | `ProgressReporter` commits a fraction only if it is higher, so a lower one reached the catalog only together with another change, such as that of `waiting_reason` | The patch also commits a lower fraction |
 | `early-vote` | The stale coordinators did elect a leader, but `HistoryGuard` stopped it before any status read could show the loss. Only queries did, as `VERSION_ORDER` | The patch also removes the comparison with the applied revision |
 
+Each repaired patch was then caught in 3 of 3 runs, `early-vote` with both disks, and each of the other four in one run. The four scenarios of the repaired ones passed unpatched.
+
 ### Failures that were not the system's
 
 | Failure | Cause | Change |
