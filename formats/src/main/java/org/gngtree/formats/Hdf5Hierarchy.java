@@ -41,6 +41,17 @@ final class Hdf5Hierarchy {
 
     /** Returns the path of the dataset that holds the vectors: the selected one, {@code train} or the only matrix. */
     String selectMatrixPath(ReadOptions options) throws InvalidVectorFileException {
+        String path = findMatrixPath(options);
+        if (isPandasStore(resolvePath(path).getLast())) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "'" + path + "' was written by pandas' to_hdf, whose columns and index are not read;"
+                            + " save it with to_parquet or to_csv");
+        }
+        return path;
+    }
+
+    private String findMatrixPath(ReadOptions options) throws InvalidVectorFileException {
         if (options.vectorColumns().size() > 1) {
             throw new InvalidVectorFileException(location, "--vector-column must name one HDF5 dataset");
         } else if (!options.vectorColumns().isEmpty()) {
@@ -52,7 +63,7 @@ final class Hdf5Hierarchy {
                 && canHoldVectors(resolvePath(DEFAULT_DATASET).getLast())) {
             return DEFAULT_DATASET;
         }
-        List<String> candidates = listCandidates(options);
+        List<String> candidates = isPandasStore(root) ? List.of("/") : listCandidates(options);
         if (candidates.isEmpty()) {
             throw new InvalidVectorFileException(
                     location,
@@ -108,7 +119,7 @@ final class Hdf5Hierarchy {
         return links.get(index);
     }
 
-    /** Lists each matrix once, and each external link, whose target may be one. A soft link adds no object. */
+    /** Lists each matrix and pandas store once, and each external link, whose target may be one. A soft link adds no object. */
     private List<String> listCandidates(ReadOptions options) {
         List<String> paths = new ArrayList<>();
         Set<Long> visitedAddresses = new HashSet<>(Set.of(root.getAddress()));
@@ -124,7 +135,7 @@ final class Hdf5Hierarchy {
                     paths.add(path);
                 } else if (link instanceof Hdf5Link.Hard hardLink && visitedAddresses.add(hardLink.address())) {
                     Hdf5Object object = new Hdf5Object(storage, hardLink.address());
-                    if (canHoldVectors(object)) {
+                    if (canHoldVectors(object) || isPandasStore(object)) {
                         paths.add(path);
                     } else if (!object.isDataset()) {
                         groups.add(new Group(path + "/", object));
@@ -149,6 +160,11 @@ final class Hdf5Hierarchy {
                                         .filter(length -> length > 1)
                                         .count()
                                 <= 1;
+    }
+
+    /** The matrices in such a group are blocks of columns with one dtype, or the index of a PyTables table. */
+    private static boolean isPandasStore(Hdf5Object object) {
+        return !object.isDataset() && !Hdf5Attributes.listStrings(object, "pandas_type").isEmpty();
     }
 
     private static boolean isIgnored(String path, ReadOptions options) {
