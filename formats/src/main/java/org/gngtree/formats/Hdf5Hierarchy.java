@@ -106,6 +106,17 @@ final class Hdf5Hierarchy {
         return objects;
     }
 
+    /** Returns whether {@code path} names a link, whose target need not be readable. */
+    boolean hasLink(String path) {
+        int nameOffset = path.lastIndexOf('/') + 1;
+        try {
+            Hdf5Object group = resolvePath(path.substring(0, nameOffset)).getLast();
+            return ColumnSelection.indexOfName(listNames(Hdf5Link.listLinks(group)), path.substring(nameOffset)) >= 0;
+        } catch (InvalidVectorFileException _) {
+            return false;
+        }
+    }
+
     private Hdf5Link findLink(Hdf5Object group, PathElement element, String path) throws InvalidVectorFileException {
         List<Hdf5Link> links = Hdf5Link.listLinks(group);
         List<String> names = listNames(links);

@@ -100,6 +100,17 @@ final class Hdf5Reader implements RowReader {
         }
     }
 
+    static boolean hasPath(InputFile input, String path) throws IOException {
+        String location = input.getLocation();
+        try (MonitoredChannel channel = new MonitoredChannel(input.openChannel())) {
+            try {
+                return new Hdf5Hierarchy(location, Hdf5Storage.open(location, channel)).hasLink(path);
+            } catch (RuntimeException exception) {
+                throw describeFailure(channel, location, 0, exception);
+            }
+        }
+    }
+
     @Override
     public int getDimension() {
         return dimension;

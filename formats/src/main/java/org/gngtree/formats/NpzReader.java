@@ -36,12 +36,8 @@ final class NpzReader implements RowReader {
     private NpzReader(InputFile input, ReadOptions options, Deque<Closeable> resources) throws IOException {
         location = input.getLocation();
         this.resources = resources;
-        archive = registerResource(openArchive(registerResource(input.openChannel())));
-        names = Collections.list(archive.getEntries()).stream()
-                .map(ZipArchiveEntry::getName)
-                .filter(name -> name.endsWith(ENTRY_SUFFIX))
-                .map(name -> name.substring(0, name.length() - ENTRY_SUFFIX.length()))
-                .toList();
+        archive = registerResource(openArchive(location, registerResource(input.openChannel())));
+        names = listArrays(archive);
         rows = openMatrix(selectArray(options));
         String labelName = options.labelColumn();
         labels = labelName == null
@@ -56,6 +52,13 @@ final class NpzReader implements RowReader {
         } catch (IOException | RuntimeException exception) {
             IOUtils.closeQuietly(resources);
             throw exception;
+        }
+    }
+
+    static boolean hasArray(InputFile input, String name) throws IOException {
+        try (SeekableByteChannel channel = input.openChannel();
+                ZipFile archive = openArchive(input.getLocation(), channel)) {
+            return ColumnSelection.indexOfName(listArrays(archive), name) >= 0;
         }
     }
 
@@ -99,7 +102,15 @@ final class NpzReader implements RowReader {
         return resource;
     }
 
-    private ZipFile openArchive(SeekableByteChannel channel) throws IOException {
+    private static List<String> listArrays(ZipFile archive) {
+        return Collections.list(archive.getEntries()).stream()
+                .map(ZipArchiveEntry::getName)
+                .filter(name -> name.endsWith(ENTRY_SUFFIX))
+                .map(name -> name.substring(0, name.length() - ENTRY_SUFFIX.length()))
+                .toList();
+    }
+
+    private static ZipFile openArchive(String location, SeekableByteChannel channel) throws IOException {
         try {
             return ZipFile.builder().setSeekableByteChannel(channel).get();
         } catch (IOException exception) {

@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -245,6 +246,10 @@ public final class VectorFiles implements RowSource {
                         }
                     }))
                     .toList();
+            if (!inputs.isEmpty()) {
+                List<InputFile> allInputs = Stream.concat(inputs.stream(), otherInputs.stream()).toList();
+                ColumnOptionCheck.checkOptions(allInputs, options);
+            }
             return omitEmptyFiles(files, options, otherInputs);
         } catch (UncheckedIOException exception) {
             throw Objects.requireNonNull(exception.getCause());

@@ -78,6 +78,20 @@ public enum VectorFormat {
         };
     }
 
+    /** Returns whether an option can refer to {@code name} in {@code input}. The readers of tables check the names themselves. */
+    boolean acceptsColumn(InputFile input, String name) throws IOException {
+        return switch (this) {
+            case NPZ -> NpzReader.hasArray(input, name);
+            case HDF5 -> Hdf5Reader.hasPath(input, name);
+            default -> !isPlainMatrix();
+        };
+    }
+
+    /** Returns whether a file holds one matrix, and no names. */
+    boolean isPlainMatrix() {
+        return hasRandomAccess() && this != HDF5;
+    }
+
     boolean matchesExtension(String location) {
         return Arrays.stream(extensions.split(" ", -1)).anyMatch(location.toLowerCase(Locale.ROOT)::endsWith);
     }

@@ -1,0 +1,52 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ColumnOptionCheckTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"bytes.npy, 1", "stored.npz, 1", "contiguous.hdf5, 1", "contiguous.hdf5, train/1", "links-only-matrix.hdf5, run/absent"})
+    void refusesIgnoredNameThatNoFileHas(String fileName, String name) {
+        assertThatThrownBy(() -> SampleRows.openFile(SampleRows.getResource(fileName), ignoreColumn(name)))
+                .hasMessageContaining("'" + name + "' for --ignore-column");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.npy", "a.fbin", "a.fvecs"})
+    void refusesVectorColumnsOfAPlainMatrix(String fileName) throws IOException {
+        Path file = SampleRows.writeFile(directory.resolve(fileName), SampleRows.createRows());
+        ReadOptions options = new ReadOptions(List.of("4", "3"), List.of(), null, null, null);
+
+        assertThatThrownBy(() -> SampleRows.openFile(file, options)).hasMessageContaining("'4' for --vector-column");
+    }
+
+    @Test
+    void acceptsNameThatAnotherFileOfTheCommandHas() throws IOException {
+        InputFile matrix = LocalFile.describeFile(SampleRows.getResource("bytes.npy"));
+        Path table = SampleRows.writeFile(directory.resolve("a.csv"), SampleRows.createRows());
+
+        for (Path path : List.of(table, SampleRows.getResource("stored.npz"))) {
+            InputFile other = LocalFile.describeFile(path);
+            assertThat(VectorFiles.inspectFiles(List.of(matrix, other), ignoreColumn("name"))).hasSize(2);
+            assertThat(VectorFiles.inspectFiles(List.of(matrix), ignoreColumn("name"), List.of(other))).hasSize(1);
+        }
+    }
+
+    private static ReadOptions ignoreColumn(String name) {
+        return new ReadOptions(List.of(), List.of(name), null, null, null);
+    }
+}
