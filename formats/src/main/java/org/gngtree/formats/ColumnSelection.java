@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import org.gngtree.formats.storage.PartitionPaths;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -83,8 +84,11 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                     index,
                     index != labelIndex && !INDEX_NAME.matcher(names.get(index)).matches());
         }
+        List<String> partitionNames = List.copyOf(PartitionPaths.parseValues(location).keySet());
         for (String name : options.ignoredColumns()) {
-            remaining.clear(findColumn(location, names, name));
+            if (indexOfName(names, name) >= 0 || indexOfName(partitionNames, name) < 0) {
+                remaining.clear(findColumn(location, names, name));
+            }
         }
         int[] listIndexes = remaining.stream().filter(isList).toArray();
         if (listIndexes.length > 1) {

@@ -181,7 +181,8 @@ final class JsonLinesReader extends RecordReader {
         } else if (options.vectorColumns().isEmpty()) {
             excludedFields = new HashSet<>(columns.vectorNames());
             for (String name : options.listNamedColumns()) {
-                excludedFields.add(names.get(ColumnSelection.findColumn(location, names, name)));
+                int index = ColumnSelection.indexOfName(names, name);
+                excludedFields.add(index < 0 ? name : names.get(index));
             }
         }
     }

@@ -249,6 +249,7 @@ public final class VectorFiles implements RowSource {
             if (!inputs.isEmpty()) {
                 List<InputFile> allInputs = Stream.concat(inputs.stream(), otherInputs.stream()).toList();
                 ColumnOptionCheck.checkOptions(allInputs, options);
+                PartitionCheck.checkFiles(files, allInputs, options);
             }
             return omitEmptyFiles(files, options, otherInputs);
         } catch (UncheckedIOException exception) {

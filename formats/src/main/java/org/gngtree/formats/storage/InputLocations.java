@@ -167,6 +167,12 @@ public final class InputLocations {
             checkOmission(tree, directory, path);
         }
         reportPaths(directory + ": omitted files that are hidden or are not vector files", selection.omittedPaths);
+        reportPaths(
+                directory + ": omitted the values of partition columns in directory names",
+                selection.selectedPaths.stream()
+                        .flatMap(path -> PartitionPaths.parseValues(path).keySet().stream())
+                        .distinct()
+                        .toList());
         return files;
     }
 
