@@ -37,7 +37,7 @@ final class DataFiles {
         if (AUXILIARY_NAME.matcher(location).matches() || !tree.isFile(location)) {
             return false;
         }
-        if (DATA_NAME.matcher(location).matches()) {
+        if (hasDataExtension(location)) {
             return true;
         }
         String prefix;
@@ -56,6 +56,10 @@ final class DataFiles {
                 || prefix.matches("(?s)\\[\\s*[\\[{].*")
                 || (prefix.startsWith("{") && prefix.contains("\n{"))
                 || (prefix.strip().startsWith("{") && hasVectors(prefix));
+    }
+
+    static boolean hasDataExtension(String location) {
+        return DATA_NAME.matcher(location).matches();
     }
 
     /** Returns whether {@code json} has several arrays of fractional numbers with the same length. */

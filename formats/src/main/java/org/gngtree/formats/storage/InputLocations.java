@@ -160,6 +160,7 @@ public final class InputLocations {
     private List<InputFile> describeFiles(FileTree tree, String directory, Selection selection) throws IOException {
         List<InputFile> files = new ArrayList<>();
         for (String path : selection.selectedPaths) {
+            checkEncoding(tree, directory + path);
             files.add(tree.describeFile(directory + path));
         }
         TableFormats.checkNotInTable(tree, files);
@@ -179,6 +180,9 @@ public final class InputLocations {
     private static void checkOmission(FileTree tree, String directory, String path) throws IOException {
         // Spark's temporary rows are in directories that start with _, and its files with such names hold no rows.
         boolean isHiddenOnlyByUnderscore = isVisible(path.replaceFirst("(^|/)_(?=[^/]*$)", "$1-"));
+        if (isHiddenOnlyByUnderscore && DataFiles.hasDataExtension(path)) {
+            checkEncoding(tree, directory + path);
+        }
         if (isHiddenOnlyByUnderscore && DataFiles.resemblesData(tree, directory + path)) {
             throw new IOException(directory + path + ": appears to hold data, but "
                     + (isVisible(path)
@@ -186,6 +190,14 @@ public final class InputLocations {
                                     + directory + "**.csv'"
                             : "its name starts with _, which directories and globs omit; rename or move it, or exclude it with a glob such as '"
                                     + directory + "**/[!_]*.csv'"));
+        }
+    }
+
+    /** The JVM lists undecodable bytes as U+FFFD, and cannot open the file by that name. */
+    private static void checkEncoding(FileTree tree, String location) throws IOException {
+        if (location.contains("\uFFFD") && !tree.isFile(location)) {
+            throw new IOException(location + ": the path is not valid " + System.getProperty("native.encoding")
+                    + ", the encoding of the locale; rename the file or its directory");
         }
     }
 
