@@ -121,3 +121,35 @@ def test_row_is_read_back_without_double_rounding(client, new_dataset):
 
     assert new_dataset.get_row(0).tobytes() == row.tobytes()
     assert new_dataset.search_radius(new_dataset.get_row(0), 0).ids.tolist() == [0]
+
+
+def test_named_tuples_are_matched_to_the_axes(client, new_dataset):
+    frame = pd.DataFrame(np.eye(3), columns=["x", "y", "z (mm)"])
+    new_dataset.import_rows(frame)
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    for names in (["x", "y", "z (mm)"], ["y", "x", "z (mm)"]):
+        rows = list(frame[names].itertuples(index=False))
+        assert new_dataset.search(rows[0], 1).ids.ravel().tolist() == [0]
+        assert new_dataset.search(rows, 1).ids.ravel().tolist() == [0, 1, 2]
+    with pytest.raises(gngtree.ApiError, match="axis 0 is 'y' in the import"):
+        new_dataset.import_rows(rows)
+    with pytest.raises(ValueError, match="share only some names"):
+        new_dataset.search(next(frame.iloc[:, ::-1].itertuples(index=False)), 1)
+    assert new_dataset.import_rows(list(frame.itertuples(index=False))).row_count == 6
+
+
+@pytest.mark.parametrize("backend", ["numpy_nullable", "pyarrow"])
+def test_nullable_frame_is_read_unless_a_value_is_missing(new_dataset, backend):
+    frame = pd.DataFrame({"x": [1.5, None], "y": [2, 3], "z": [True, False]}).convert_dtypes(dtype_backend=backend)
+
+    with pytest.raises(TypeError, match=r"got NAType at index \[1, 0\]"):
+        new_dataset.import_rows(frame)
+
+    new_dataset.import_rows(frame[:1])
+    assert new_dataset.get_row(0).tolist() == [1.5, 2, 1]
+
+
+def test_data_frame_of_labels_is_refused(new_dataset):
+    with pytest.raises(TypeError, match="select one column"):
+        new_dataset.import_rows(create_frame(None), pd.DataFrame({"case": ["a"]}))

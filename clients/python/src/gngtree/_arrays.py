@@ -1,5 +1,6 @@
 """Validation of the caller's arrays."""
 
+from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,8 @@ from numpy.typing import ArrayLike, NDArray
 def check_array(name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[Any]:
     """Returns `values` as an array of real numbers. An array or a memory map is not copied."""
     array = np.asarray(values)
+    if array.dtype == object:
+        array = _convert_objects(name, array)
     if array.dtype.kind not in "biuf":
         raise TypeError(f"{name} must hold real numbers, got dtype {array.dtype}")
     if array.ndim not in allowed_axis_counts or array.shape[-1] == 0:
@@ -16,6 +19,16 @@ def check_array(name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDAr
         raise ValueError(f"{name} must have shape {shapes} with dimension >= 1, got {array.shape}")
     _check_unmasked(name, values)
     return array
+
+
+def _convert_objects(name: str, array: NDArray[Any]) -> NDArray[np.float64]:
+    """A data frame with nullable, Arrow or Boolean columns converts to an array of objects."""
+    other_types = {cls for cls in set(map(type, array.flat)) if not issubclass(cls, Real | np.bool_)}
+    if not other_types:
+        return array.astype(np.float64)
+    index, element = next(item for item in np.ndenumerate(array) if type(item[1]) in other_types)
+    advice = "; convert a column of vectors with np.stack" if isinstance(element, list | tuple | np.ndarray) else ""
+    raise TypeError(f"{name} must hold real numbers, got {type(element).__name__} at index {list(index)}{advice}")
 
 
 def _check_unmasked(name: str, values: ArrayLike) -> None:

@@ -14,23 +14,37 @@ _WORD_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=[^\W\d_])")
 
 
 class ColumnNames(NamedTuple):
-    """`are_default` holds for the integers 0, 1, 2 and so on, which pandas gives to unnamed columns."""
+    """`are_default` holds for the integers 0, 1, 2 and so on, which pandas gives to unnamed columns.
+
+    `renamed_indexes` are the fields of a named tuple that `itertuples` calls _0, _1 and so on, because their names are
+    not identifiers.
+    """
 
     texts: tuple[str, ...] = ()
     are_default: bool = False
+    renamed_indexes: frozenset[int] = frozenset()
 
 
 def get_column_names(name: str, values: ArrayLike) -> ColumnNames:
-    """Returns the names along the last axis of a data frame, an Arrow table, a Series or a list of Series."""
-    if not isinstance(values, list | tuple):
+    """Returns the names along the last axis of a data frame, an Arrow table, a Series, a named tuple or a list of rows."""
+    if not isinstance(values, list | tuple) or (hasattr(values, "_fields") and values and np.ndim(values[0]) == 0):
         return _read_names(values)
-    row_names = {_read_names(row) for row in values if not isinstance(row, list | tuple | np.ndarray | float | int)}
+    row_names = {
+        _read_names(row)
+        for row in values
+        if type(row) is not tuple and not isinstance(row, list | np.ndarray | float | int)
+    }
     if len(row_names) > 1:
         raise ValueError(f"the rows of {name} have different column names; combine them in a data frame")
     return row_names.pop() if row_names else ColumnNames()
 
 
 def _read_names(values: object) -> ColumnNames:
+    if isinstance(values, tuple):
+        return _read_tuple_names(getattr(values, "_fields", ()))
+    # A Series of Polars structs converts to one column per field.
+    if isinstance(fields := getattr(getattr(values, "dtype", None), "fields", None), list):
+        return ColumnNames(tuple(field.name for field in fields))
     # The `columns` of Arrow hold the data. The `index` of a Series names its elements.
     for attribute in ("column_names", "columns", "index"):
         names = getattr(values, attribute, None)
@@ -39,8 +53,17 @@ def _read_names(values: object) -> ColumnNames:
             labels = list(names)
             if len(labels) > 1:
                 return ColumnNames(tuple(map(str, labels)), labels == list(range(len(labels))))
+            if labels and hasattr(values, "to_series") and attribute == "columns":
+                return _read_names(values.to_series())
             break
     return ColumnNames()
+
+
+def _read_tuple_names(fields: tuple[str, ...]) -> ColumnNames:
+    renamed_indexes = frozenset(index for index, field in enumerate(fields) if field == f"_{index}")
+    if len(fields) <= 1 or len(renamed_indexes) == len(fields):
+        return ColumnNames()
+    return ColumnNames(fields, renamed_indexes=renamed_indexes)
 
 
 def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) -> list[int] | None:
@@ -58,6 +81,8 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
             )
         return None
     keys, axis_keys = ([text.strip().lower() for text in texts] for texts in (column_names, axis_names))
+    if len(keys) == len(axis_keys) and not set(keys).isdisjoint(axis_keys):
+        keys = [axis_keys[index] if index in names.renamed_indexes else key for index, key in enumerate(keys)]
     # Names such as Co and CO differ only in letter case, so the exact spelling is compared first.
     for columns, axes in ((list(column_names), list(axis_names)), (keys, axis_keys)):
         if columns == axes:

@@ -88,7 +88,8 @@ class Dataset:
         with suppress(NotFoundError):
             axis_order = self._fetch_axis_order("rows", column_names)
         # The cluster stores the names of the first import that has any, and refuses permuted ones.
-        sent_names = [] if axis_order is None and column_names.are_default else list(column_names.texts)
+        are_generated = column_names.are_default or bool(column_names.renamed_indexes)
+        sent_names = [] if axis_order is None and are_generated else list(column_names.texts)
         snapshot = self._generations.get_snapshot()
         options = ImportOptions(file_name, sent_names, normalize, allow_rounding)
         status = import_rows(self._caller, self._path, array, labels, options)

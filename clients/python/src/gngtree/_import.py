@@ -42,6 +42,9 @@ def import_rows(
     """Appends all rows or none, with at most five chunks of up to 32 MiB and their labels in memory."""
     if isinstance(labels, str):
         raise TypeError("labels must hold one string per row, got a single string")
+    # Iterating over a data frame yields its column names.
+    if len(shape := getattr(labels, "shape", ())) > 1:
+        raise TypeError(f"labels must hold one string per row, got the shape {shape}; select one column")
     if labels is not None and len(labels) != len(rows):
         raise ValueError(f"got {len(labels)} labels for {len(rows)} rows")
     fields = {
