@@ -2,9 +2,27 @@
 
 import h5py
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 VECTORS, BOXES = np.array([[0.5, 0.25], [1.5, 1.25]], "f4"), np.array([[10, 20], [30, 40]], "u1")
 
 with h5py.File("samples/candidates-pandas.hdf5", "w", libver="latest") as file:
     file.update({"df/block0_values": VECTORS, "df/block0_items": [b"y", b"x"]})
     file["df"].attrs["pandas_type"] = np.bytes_("frame")
+
+RECORDS = np.array([(1, vector) for vector in VECTORS], [("id", "i4"), ("embedding", "f4", 2)])
+METADATA = np.zeros(2, [("id", "i4"), ("name", "S4")])
+with h5py.File("samples/candidates-records-latest.hdf5", "w", libver="latest") as file:
+    file.update({"box": BOXES, "other": RECORDS})
+with h5py.File("samples/candidates-records.hdf5", "w", libver="earliest") as file:
+    file.update({"box": BOXES, "other": RECORDS, "metadata": METADATA})
+np.savez_compressed("samples/candidates-records.npz", box=BOXES, other=RECORDS, metadata=METADATA)
+
+NAMES, NUMBERS = np.array([None, "a"], object), np.array([0.5, 1], object)
+for name, vector in {"arrays": VECTORS[0], "lists": VECTORS[0].tolist(), "tuples": (0.5, 0.25)}.items():
+    other = np.array([None, np.nan, vector], object)
+    np.savez_compressed(f"samples/candidates-{name}.npz", box=BOXES, other=other, names=NAMES, numbers=NUMBERS)
+
+table = pa.table({"name": ["a (1)", "b"], "other": [None, "[0.5, 0.25]"], "box": BOXES.tolist()})
+pq.write_table(table, "samples/candidates-text.parquet", store_schema=False)

@@ -53,6 +53,17 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         return createSelection(names, indexes, selection.labelIndex, selection.isAllScalars);
     }
 
+    /** Returns the columns that could be meant instead, if the vector is by default the only list. */
+    int[] listOtherCandidates(List<String> names, ReadOptions options) {
+        if (isAllScalars || !options.vectorColumns().isEmpty()) {
+            return new int[0];
+        }
+        return IntStream.range(0, names.size())
+                .filter(index -> index != vectorIndexes[0] && !INDEX_NAME.matcher(names.get(index)).matches())
+                .filter(index -> options.listNamedColumns().stream().noneMatch(name -> indexOfName(names, name) == index))
+                .toArray();
+    }
+
     static InvalidVectorFileException createAmbiguityError(String location, String firstName, String secondName) {
         return new InvalidVectorFileException(
                 location,

@@ -157,6 +157,7 @@ final class JsonLinesReader extends RecordReader {
             }
             addValue(number);
         }
+        checkTextLists();
         if (labelField != null) {
             Object value = getField(labelField);
             if (!(value instanceof String label)) {
@@ -240,6 +241,14 @@ final class JsonLinesReader extends RecordReader {
                     && dimension > 0
                     && (isNumberList(value) || getMaxListLength(value) > dimension)) {
                 throw ColumnSelection.createAmbiguityError(location, vectorField, field.getKey());
+            }
+        }
+    }
+
+    private void checkTextLists() throws InvalidVectorFileException {
+        for (Map.Entry<String, Object> field : fields.entrySet()) {
+            if (excludedFields != null && !excludedFields.contains(field.getKey()) && field.getValue() instanceof String text) {
+                checkTextList(field.getKey(), TextList.parseText(text));
             }
         }
     }

@@ -25,6 +25,21 @@ record NpyHeader(String location, String dictionary, long dataOffset) {
     private static final Pattern SHAPE = compileEntry("shape", "\\(((?:\\s*\\d{1,18}(?!\\d)L?\\s*+,?){0,64})\\s*\\)");
     private static final Pattern INTEGER = Pattern.compile("\\d+");
 
+    /** A field of a structured dtype that has a shape, as in {@code ('embedding', '<f4', (3,))}. */
+    private static final Pattern ARRAY_FIELD = Pattern.compile("'[<>|][fiu]\\d+', *\\(\\d");
+
+    private static final Pattern OBJECT_TYPE = compileEntry("descr", "['\"]\\|O");
+
+    /**
+     * The start of the elements of a pickled array, if the first that is not None or NaN is an array, or a list or tuple of
+     * numbers. The opcodes are those of Python's {@code pickletools}: BUILD ends the dtype, and two BINGETs start an array.
+     */
+    private static final Pattern PICKLED_VECTOR = Pattern.compile(
+            "(?s)b[\\x88\\x89]](\\x94|q.)\\(?+(N|G[\\x7f\\xff]\\xf8\\x00{6})*+"
+                    + "(h.h.K\\x00\\x85|(](\\x94|q.)\\(|\\()([GKMJ\\]]|.{0,24}scalar)|(G.{8}){2,3}[\\x86\\x87])");
+
+    private static final int PICKLE_PREFIX_BYTES = 4096;
+
     /** A dtype such as {@code <f4}. {@code size} counts characters for the kind {@code U}, and otherwise bytes. */
     record DataType(ByteOrder byteOrder, char kind, int size) {}
 
@@ -86,6 +101,17 @@ record NpyHeader(String location, String dictionary, long dataOffset) {
                         type.group(1).equals("<") ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN,
                         type.group(2).charAt(0),
                         Integer.parseInt(type.group(3))));
+    }
+
+    /** Includes the columns of arrays, which cannot be read, so that no other matrix is stored in their place. */
+    boolean canHoldVectors(BinaryFile file) throws IOException {
+        if (parseShape().size() > 1 || ARRAY_FIELD.matcher(dictionary).find()) {
+            return true;
+        } else if (!OBJECT_TYPE.matcher(dictionary).find()) {
+            return false;
+        }
+        ByteBuffer prefix = file.readHeader(dataOffset, Math.clamp(file.getSize() - dataOffset, 0, PICKLE_PREFIX_BYTES));
+        return PICKLED_VECTOR.matcher(StandardCharsets.ISO_8859_1.decode(prefix)).find();
     }
 
     List<Long> parseShape() throws InvalidVectorFileException {

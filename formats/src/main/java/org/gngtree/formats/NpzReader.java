@@ -138,7 +138,7 @@ final class NpzReader implements RowReader {
             try (BinaryFile file = openArray(name)) {
                 if (ColumnSelection.indexOfName(options.ignoredColumns(), name) < 0
                         && (names.size() == 1
-                                || NpyHeader.readHeader(file).parseShape().size() > 1)) {
+                                || NpyHeader.readHeader(file).canHoldVectors(file))) {
                     matrixNames.add(name);
                 }
             }

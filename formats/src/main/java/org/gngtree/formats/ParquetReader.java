@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import java.util.Objects;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.RowGroup;
@@ -23,6 +24,11 @@ final class ParquetReader extends RecordReader {
     private static final int TOTAL_BUFFER_BYTES = 8 << 20;
 
     private static final int MIN_COLUMN_BUFFER_BYTES = 32 << 10;
+
+    private static final int TEXT_SAMPLE_ROW_COUNT = 100;
+
+    /** Several files are inspected at a time, and their estimates exclude the unselected columns. */
+    private static final DecoderLimit TEXT_SAMPLE_LIMIT = new DecoderLimit(DecoderLimit.HEAP.maxBytes() / 32, "");
 
     /** Hardwood announces its SIMD support at level INFO. The field keeps the weakly held logger alive. */
     private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -104,6 +110,33 @@ final class ParquetReader extends RecordReader {
     }
 
     @Override
+    public void checkUnreadColumns(ReadOptions options) throws IOException {
+        if (selection != null) {
+            for (int index : schema.listTextCandidates(selection, options)) {
+                checkTextList(schema.getName(index), findTextList(index));
+            }
+        }
+    }
+
+    /** Returns the longest list in the first rows of a string column. An unreadable column holds none, since no row needs it. */
+    private TextList findTextList(int index) throws IOException {
+        RowGroup group = rowGroups.getFirst();
+        TextList longest = TextList.parseText("");
+        try (ParquetDecoder sampleDecoder = new ParquetDecoder(location, TEXT_SAMPLE_LIMIT)) {
+            ParquetColumn column = openColumn(group, index, sampleDecoder);
+            for (int row = 0; row < Math.min(TEXT_SAMPLE_ROW_COUNT, group.numRows()); row++) {
+                TextList list = TextList.parseText(Objects.requireNonNullElse(column.readLabel(), ""));
+                longest = list.length() > longest.length() ? list : longest;
+            }
+        } catch (InterruptedIOException exception) {
+            throw exception;
+        } catch (IOException | RuntimeException exception) {
+            InvalidVectorFileException.rethrowSourceFailure(exception);
+        }
+        return longest;
+    }
+
+    @Override
     public boolean fitsFloat32() {
         return listVectorIndexes().stream().map(schema::getColumn).allMatch(ParquetColumn::fitsFloat32);
     }
@@ -174,21 +207,21 @@ final class ParquetReader extends RecordReader {
         decoder.releasePages();
         decoder.addBytes(input.getFooterBytes(), 0);
         for (int index : listVectorIndexes()) {
-            vectorColumns.add(openColumn(group, index));
+            vectorColumns.add(openColumn(group, index, decoder));
         }
         if (selection != null && selection.labelIndex() >= 0) {
-            labelColumn = openColumn(group, selection.labelIndex());
+            labelColumn = openColumn(group, selection.labelIndex(), decoder);
         }
         remainingGroupRowCount = group.numRows();
     }
 
-    private ParquetColumn openColumn(RowGroup group, int index) throws IOException {
+    private ParquetColumn openColumn(RowGroup group, int index, ParquetDecoder pageDecoder) throws IOException {
         ColumnChunk chunk = group.columns().get(index);
         return new ParquetColumn(
                 schema.getName(index),
                 schema.getColumn(index),
                 schema.getElementLevel(index),
-                new ParquetPages(input, decoder, schema.getColumn(index), chunk, getBufferBytes(chunk)));
+                new ParquetPages(input, pageDecoder, schema.getColumn(index), chunk, getBufferBytes(chunk)));
     }
 
     private long sampleColumns() throws IOException {

@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import java.util.Arrays;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RepetitionType;
@@ -48,6 +49,13 @@ final class ParquetSchema {
 
     String getName(int index) {
         return names.get(index);
+    }
+
+    /** Returns the string columns that could hold the vector as text, instead of the default list of {@code selection}. */
+    int[] listTextCandidates(ColumnSelection selection, ReadOptions options) {
+        return Arrays.stream(selection.listOtherCandidates(names, options))
+                .filter(index -> elementLevels[index] == 0 && columns.get(index).logicalType() instanceof LogicalType.StringType)
+                .toArray();
     }
 
     /** Names the leaves below {@code node}. {@code name} is its {@code path} without the trailing levels that only encode lists. */

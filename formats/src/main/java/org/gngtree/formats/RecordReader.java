@@ -1,5 +1,6 @@
 package org.gngtree.formats;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.DoubleBuffer;
 import java.util.List;
@@ -17,6 +18,7 @@ abstract class RecordReader implements RowReader {
     private int dimension;
     private long rowNumber;
     private boolean hasDecodedRow;
+    private boolean firstRowHasFractions;
 
     RecordReader(String location) {
         this.location = location;
@@ -56,7 +58,24 @@ abstract class RecordReader implements RowReader {
         if (valueCount < values.length) {
             values[valueCount] = value;
         }
+        if (rowNumber == 0) {
+            firstRowHasFractions |= value != Math.rint(value);
+        }
         valueCount++;
+    }
+
+    /**
+     * Refuses the default list column if {@code list}, in the column {@code name}, resembles a vector more: it is longer,
+     * or only it has fractions. A location such as {@code (52.5, 13.4)} passes. Must follow {@link #addValue}.
+     */
+    final void checkTextList(String name, TextList list) throws InvalidVectorFileException {
+        if (valueCount > 0 && (list.length() > valueCount || (list.hasFractions() && !firstRowHasFractions))) {
+            throw createAmbiguityError(name);
+        }
+    }
+
+    final InvalidVectorFileException createAmbiguityError(String otherName) {
+        return ColumnSelection.createAmbiguityError(location, Objects.requireNonNull(columns).vectorNames().getFirst(), otherName);
     }
 
     final void setColumns(ColumnSelection selection) {

@@ -32,6 +32,9 @@ interface RowReader extends Closeable {
         return List.of();
     }
 
+    /** Refuses the default vector if a column that reading the rows does not decode could be meant. Must precede them. */
+    default void checkUnreadColumns(ReadOptions options) throws IOException {}
+
     /** Returns whether float32 represents every value that the file's types allow. */
     boolean fitsFloat32();
 

@@ -41,6 +41,7 @@ public record VectorFile(
         try (RowReader reader =
                 VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
             LargeIntegers largeIntegers = LargeIntegers.createForCursor();
+            reader.checkUnreadColumns(options);
             checkFirstRows(input.getLocation(), reader, options, largeIntegers);
             return new VectorFile(
                     input,

@@ -3,6 +3,10 @@ package org.gngtree.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +14,36 @@ import org.junit.jupiter.api.Test;
 
 /** The default vector is never chosen beside, or within, data that cannot be read. */
 class VectorCandidatesTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"records.hdf5", "records-latest.hdf5", "records.npz", "arrays.npz", "lists.npz", "tuples.npz", "text.parquet"})
+    void unreadableColumnOfVectorsIsAmbiguous(String name) throws IOException {
+        assertAmbiguous(SampleRows.getResource("candidates-" + name), 10, 20, 30, 40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[0.5, 0.25]", "(0.5, 0.25)", "{1,2,3}", "tensor([[0.5, 0.25]])", "(np.float32(0.5), np.float32(1))"})
+    void listAsTextInAnyRowIsAmbiguous(String text) throws IOException {
+        for (Path file : writeTextFiles(text, "[10, 20]")) {
+            assertAmbiguous(file, 10, 20, 10, 20);
+        }
+    }
+
+    @Test
+    void shorterListInALaterCsvRowIsAmbiguous() throws IOException {
+        assertAmbiguous(writeTextFiles("[1, 2]", "[0.5, 1, 2]").getFirst(), 0.5f, 1, 2, 0.5f, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(52.5, 13.4)", "[12]", "['a', 'b', 'c']", "see (1, 2, 3)", "{'a': 1, 'b': 2, 'c': 3}"})
+    void metadataAsTextIsNoCandidate(String text) throws IOException {
+        for (Path file : writeTextFiles(text, "[0.5, 2]")) {
+            assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT)).containsExactly(0.5f, 2, 0.5f, 2);
+        }
+    }
+
     @Test
     void refusesPandasStoreUnlessAMatrixInItIsNamed() throws IOException {
         Path file = SampleRows.getResource("candidates-pandas.hdf5");
@@ -20,6 +54,22 @@ class VectorCandidatesTest {
         }
         assertThat(SampleRows.readValues(file, selectVector("df/block0_values")))
                 .containsExactly(0.5f, 0.25f, 1.5f, 1.25f);
+    }
+
+    /** Returns a CSV and a JSON Lines file whose column {@code other} is empty in row 0 and {@code text} in row 1. */
+    private List<Path> writeTextFiles(String text, String box) throws IOException {
+        String csv = "other,box\n,\"%2$s\"\n\"%1$s\",\"%2$s\"\n";
+        String json = "{\"other\": null, \"box\": %2$s}\n{\"other\": \"%1$s\", \"box\": %2$s}\n";
+        return List.of(
+                Files.writeString(directory.resolve("a.csv"), csv.formatted(text, box)),
+                Files.writeString(directory.resolve("a.jsonl"), json.formatted(text, box)));
+    }
+
+    private static void assertAmbiguous(Path file, float... expectedBoxes) throws IOException {
+        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT)).hasMessageContainingAll("other", "box", "--vector-column");
+        for (ReadOptions options : List.of(selectVector("box"), new ReadOptions(List.of(), List.of("OTHER"), null, null, null))) {
+            assertThat(SampleRows.readValues(file, options)).containsExactly(expectedBoxes);
+        }
     }
 
     private static ReadOptions selectVector(String column) {

@@ -1,0 +1,23 @@
+# K170: another list was still stored in place of the vector
+
+**Found by** an independent model tester (connectors).
+
+**Symptom.** Beside a column `bbox`, the boxes were stored with exit status 0 if the embeddings were null in the first CSV row, an object array in `.npz`, or text such as `(0.1, 0.2)`.
+
+**Cause.** The fix of K50 covered only the typed lists of Parquet and JSON Lines, and HDF5. CSV examined row 0, and `.npz` only the shapes.
+
+**Fix.** These now count as a second candidate:
+
+| Format | Candidate |
+|---|---|
+| CSV | A bracketed list of several numbers in any row |
+| CSV, JSON Lines, Parquet | A list as text in any notation, if it is longer than the vector or only it has fractions |
+| `.npz` | An object array whose first value is an array, or a list or tuple of numbers |
+| `.npz`, HDF5 | Records with a field that is an array, and HDF5 records in the newest encoding, which jHDF cannot parse |
+
+**Rejected.** Counting every object array would refuse `ids=frame["name"].to_numpy()`, so the first 4 KiB of the pickle are matched as bytes; nothing is unpickled.
+Counting every list as text would refuse a location such as `(52.5, 13.4)`. Records of scalars beside a matrix stay metadata, like the scalar columns beside a list.
+
+**Cost.** The inspection of a Parquet file with a default list column decodes the first 100 rows of each string column. It skips a column whose pages need more than 1/32 of the heap.
+
+**Test.** `VectorCandidatesTest`.
