@@ -11,7 +11,10 @@ final class ColumnOptionCheck {
     static void checkOptions(List<InputFile> inputs, ReadOptions options) throws IOException {
         // The readers of all other formats have resolved these names.
         if (!options.vectorColumns().isEmpty()
-                && inputs.stream().allMatch(input -> VectorFormat.findFormat(input.getLocation()).filter(VectorFormat::isPlainMatrix).isPresent())) {
+                && inputs.stream()
+                        .allMatch(input -> VectorFormat.findFormat(input.getLocation())
+                                .filter(VectorFormat::isPlainMatrix)
+                                .isPresent())) {
             throw createError(inputs, "--vector-column", options.vectorColumns().getFirst());
         }
         for (String name : options.ignoredColumns()) {

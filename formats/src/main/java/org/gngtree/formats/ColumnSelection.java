@@ -1,6 +1,5 @@
 package org.gngtree.formats;
 
-import org.gngtree.formats.storage.PartitionPaths;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gngtree.formats.storage.PartitionPaths;
 
 /**
  * The indexes of the columns that hold the vector and the label.
@@ -59,8 +59,10 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
             return new int[0];
         }
         return IntStream.range(0, names.size())
-                .filter(index -> index != vectorIndexes[0] && !INDEX_NAME.matcher(names.get(index)).matches())
-                .filter(index -> options.listNamedColumns().stream().noneMatch(name -> indexOfName(names, name) == index))
+                .filter(index -> index != vectorIndexes[0]
+                        && !INDEX_NAME.matcher(names.get(index)).matches())
+                .filter(index ->
+                        options.listNamedColumns().stream().noneMatch(name -> indexOfName(names, name) == index))
                 .toArray();
     }
 
@@ -95,7 +97,8 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                     index,
                     index != labelIndex && !INDEX_NAME.matcher(names.get(index)).matches());
         }
-        List<String> partitionNames = List.copyOf(PartitionPaths.parseValues(location).keySet());
+        List<String> partitionNames =
+                List.copyOf(PartitionPaths.parseValues(location).keySet());
         for (String name : options.ignoredColumns()) {
             if (indexOfName(names, name) >= 0 || indexOfName(partitionNames, name) < 0) {
                 remaining.clear(findColumn(location, names, name));

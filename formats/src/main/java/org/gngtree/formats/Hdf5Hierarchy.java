@@ -175,7 +175,8 @@ final class Hdf5Hierarchy {
 
     /** The matrices in such a group are blocks of columns with one dtype, or the index of a PyTables table. */
     private static boolean isPandasStore(Hdf5Object object) {
-        return !object.isDataset() && !Hdf5Attributes.listStrings(object, "pandas_type").isEmpty();
+        return !object.isDataset()
+                && !Hdf5Attributes.listStrings(object, "pandas_type").isEmpty();
     }
 
     private static boolean isIgnored(String path, ReadOptions options) {

@@ -1,11 +1,11 @@
 package org.gngtree.formats;
 
 import io.jhdf.object.datatype.CompoundDataType;
-import io.jhdf.object.datatype.VariableLength;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.StringData;
+import io.jhdf.object.datatype.VariableLength;
 import java.nio.ByteBuffer;
 
 /** Classifies HDF5 datatype messages by their first two bytes, so that an unusual type does not make a file unreadable. */
@@ -37,9 +37,11 @@ final class Hdf5Types {
     /** jHDF cannot parse the records that libver="latest" writes, so these may have one. */
     private static boolean hasArrayField(ByteBuffer message) {
         try {
-            return new CompoundDataType(message.duplicate().order(message.order())).getMembers().stream()
-                    .anyMatch(member -> member.getDataType().getDataClass() == ARRAY_CLASS
-                            || (member.getDataType() instanceof VariableLength type && !type.isVariableLengthString()));
+            return new CompoundDataType(message.duplicate().order(message.order()))
+                    .getMembers().stream()
+                            .anyMatch(member -> member.getDataType().getDataClass() == ARRAY_CLASS
+                                    || (member.getDataType() instanceof VariableLength type
+                                            && !type.isVariableLengthString()));
         } catch (RuntimeException _) {
             return true;
         }

@@ -247,7 +247,9 @@ final class JsonLinesReader extends RecordReader {
 
     private void checkTextLists() throws InvalidVectorFileException {
         for (Map.Entry<String, Object> field : fields.entrySet()) {
-            if (excludedFields != null && !excludedFields.contains(field.getKey()) && field.getValue() instanceof String text) {
+            if (excludedFields != null
+                    && !excludedFields.contains(field.getKey())
+                    && field.getValue() instanceof String text) {
                 checkTextList(field.getKey(), TextList.parseText(text));
             }
         }

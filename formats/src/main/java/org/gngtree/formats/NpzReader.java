@@ -137,8 +137,7 @@ final class NpzReader implements RowReader {
         for (String name : names) {
             try (BinaryFile file = openArray(name)) {
                 if (ColumnSelection.indexOfName(options.ignoredColumns(), name) < 0
-                        && (names.size() == 1
-                                || NpyHeader.readHeader(file).canHoldVectors(file))) {
+                        && (names.size() == 1 || NpyHeader.readHeader(file).canHoldVectors(file))) {
                     matrixNames.add(name);
                 }
             }

@@ -1,6 +1,5 @@
 package org.gngtree.formats;
 
-import java.util.Arrays;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RepetitionType;
@@ -8,6 +7,7 @@ import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import tools.jackson.core.JsonParser;
@@ -54,7 +54,8 @@ final class ParquetSchema {
     /** Returns the string columns that could hold the vector as text, instead of the default list of {@code selection}. */
     int[] listTextCandidates(ColumnSelection selection, ReadOptions options) {
         return Arrays.stream(selection.listOtherCandidates(names, options))
-                .filter(index -> elementLevels[index] == 0 && columns.get(index).logicalType() instanceof LogicalType.StringType)
+                .filter(index ->
+                        elementLevels[index] == 0 && columns.get(index).logicalType() instanceof LogicalType.StringType)
                 .toArray();
     }
 

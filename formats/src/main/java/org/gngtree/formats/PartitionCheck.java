@@ -21,9 +21,13 @@ final class PartitionCheck {
         Map<String, Set<String>> valuesByName = new TreeMap<>();
         for (InputFile input : inputs) {
             PartitionPaths.parseValues(input.getLocation())
-                    .forEach((name, value) -> valuesByName.computeIfAbsent(name, _ -> new HashSet<>()).add(value));
+                    .forEach((name, value) -> valuesByName
+                            .computeIfAbsent(name, _ -> new HashSet<>())
+                            .add(value));
         }
-        valuesByName.values().removeIf(values -> values.size() == 1 || values.stream().noneMatch(PartitionCheck::isFraction));
+        valuesByName
+                .values()
+                .removeIf(values -> values.size() == 1 || values.stream().noneMatch(PartitionCheck::isFraction));
         for (VectorFile file : files) {
             String location = file.input().getLocation();
             for (String name : PartitionPaths.parseValues(location).keySet()) {
@@ -33,8 +37,10 @@ final class PartitionCheck {
                         && ColumnSelection.indexOfName(options.listNamedColumns(), name) < 0) {
                     throw new InvalidVectorFileException(
                             location,
-                            "the partition column '" + name + "' has fractional values that only the directory names hold;"
-                                    + " write the files with that column or, if it is no coordinate, pass --ignore-column " + name);
+                            "the partition column '" + name
+                                    + "' has fractional values that only the directory names hold;"
+                                    + " write the files with that column or, if it is no coordinate, pass --ignore-column "
+                                    + name);
                 }
             }
         }

@@ -1,9 +1,9 @@
 package org.gngtree.formats;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.DoubleBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,8 @@ abstract class RecordReader implements RowReader {
     }
 
     final InvalidVectorFileException createAmbiguityError(String otherName) {
-        return ColumnSelection.createAmbiguityError(location, Objects.requireNonNull(columns).vectorNames().getFirst(), otherName);
+        return ColumnSelection.createAmbiguityError(
+                location, Objects.requireNonNull(columns).vectorNames().getFirst(), otherName);
     }
 
     final void setColumns(ColumnSelection selection) {

@@ -15,10 +15,13 @@ record TextList(int length, boolean hasFractions) {
     private static final Pattern SEPARATOR = Pattern.compile("np\\.\\w+|[\\s,\\[\\](){}]");
 
     static TextList parseText(String text) {
-        if (text.isEmpty() || "])}".indexOf(text.charAt(text.length() - 1)) < 0 || !START.matcher(text).lookingAt()) {
+        if (text.isEmpty()
+                || "])}".indexOf(text.charAt(text.length() - 1)) < 0
+                || !START.matcher(text).lookingAt()) {
             return NONE;
         }
-        List<String> tokens = SEPARATOR.splitAsStream(text).filter(token -> !token.isEmpty()).toList();
+        List<String> tokens =
+                SEPARATOR.splitAsStream(text).filter(token -> !token.isEmpty()).toList();
         List<String> numbers = tokens.stream().filter(DecimalNumbers::isNumber).toList();
         return numbers.size() > 1 && 2 * numbers.size() > tokens.size()
                 ? new TextList(numbers.size(), numbers.stream().anyMatch(number -> number.contains(".")))

@@ -1,6 +1,5 @@
 package org.gngtree.formats;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSource;
@@ -247,7 +247,8 @@ public final class VectorFiles implements RowSource {
                     }))
                     .toList();
             if (!inputs.isEmpty()) {
-                List<InputFile> allInputs = Stream.concat(inputs.stream(), otherInputs.stream()).toList();
+                List<InputFile> allInputs =
+                        Stream.concat(inputs.stream(), otherInputs.stream()).toList();
                 ColumnOptionCheck.checkOptions(allInputs, options);
                 PartitionCheck.checkFiles(files, allInputs, options);
             }

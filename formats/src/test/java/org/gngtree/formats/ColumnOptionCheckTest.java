@@ -19,7 +19,13 @@ class ColumnOptionCheckTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"bytes.npy, 1", "stored.npz, 1", "contiguous.hdf5, 1", "contiguous.hdf5, train/1", "links-only-matrix.hdf5, run/absent"})
+    @CsvSource({
+        "bytes.npy, 1",
+        "stored.npz, 1",
+        "contiguous.hdf5, 1",
+        "contiguous.hdf5, train/1",
+        "links-only-matrix.hdf5, run/absent"
+    })
     void refusesIgnoredNameThatNoFileHas(String fileName, String name) {
         assertThatThrownBy(() -> SampleRows.openFile(SampleRows.getResource(fileName), ignoreColumn(name)))
                 .hasMessageContaining("'" + name + "' for --ignore-column");
@@ -41,8 +47,10 @@ class ColumnOptionCheckTest {
 
         for (Path path : List.of(table, SampleRows.getResource("stored.npz"))) {
             InputFile other = LocalFile.describeFile(path);
-            assertThat(VectorFiles.inspectFiles(List.of(matrix, other), ignoreColumn("name"))).hasSize(2);
-            assertThat(VectorFiles.inspectFiles(List.of(matrix), ignoreColumn("name"), List.of(other))).hasSize(1);
+            assertThat(VectorFiles.inspectFiles(List.of(matrix, other), ignoreColumn("name")))
+                    .hasSize(2);
+            assertThat(VectorFiles.inspectFiles(List.of(matrix), ignoreColumn("name"), List.of(other)))
+                    .hasSize(1);
         }
     }
 

@@ -21,36 +21,48 @@ class PartitionCheckTest {
     private final List<String> messages = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"a.csv| x,y;0.5,0.25", "a.csv| 0.5,0.25", "a.jsonl| {\"x\": 0.5, \"y\": 0.25}"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"a.csv| x,y;0.5,0.25", "a.csv| 0.5,0.25", "a.jsonl| {\"x\": 0.5, \"y\": 0.25}"})
     void refusesFractionalPartitionColumnUntilItIsIgnored(String fileName, String lines) throws IOException {
         List<InputFile> inputs = writePartitions("1", "1.5", fileName, lines);
 
         assertThatThrownBy(() -> VectorFiles.open(inputs, ReadOptions.DEFAULT))
                 .hasMessageContainingAll("partition column 'z'", "--ignore-column z");
-        assertThatThrownBy(() -> VectorFiles.inspectFiles(inputs.subList(0, 1), ReadOptions.DEFAULT, inputs.subList(1, 2)))
+        assertThatThrownBy(
+                        () -> VectorFiles.inspectFiles(inputs.subList(0, 1), ReadOptions.DEFAULT, inputs.subList(1, 2)))
                 .hasMessageContaining("partition column 'z'");
         ReadOptions options = new ReadOptions(List.of(), List.of("z"), null, null, null);
         assertThat(SampleRows.readValues(VectorFiles.open(inputs, options))).containsExactly(0.5f, 0.25f, 0.5f, 0.25f);
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "2027-01-01| 2027-01-02| a.csv| x,y;0.5,0.25",
-        "2026| 2027| a.csv| x,y;0.5,0.25",
-        "0.5| 0.5| a.csv| x,y;0.5,0.25",
-        "0.5| 1.5| a.csv| x,z;0.5,0.25",
-        "0.5| 1.5| a.jsonl| {\"vector\": [0.5, 0.25]}"})
-    void readsOtherPartitionsWithAMessage(String firstValue, String secondValue, String fileName, String lines) throws IOException {
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "2027-01-01| 2027-01-02| a.csv| x,y;0.5,0.25",
+                "2026| 2027| a.csv| x,y;0.5,0.25",
+                "0.5| 0.5| a.csv| x,y;0.5,0.25",
+                "0.5| 1.5| a.csv| x,z;0.5,0.25",
+                "0.5| 1.5| a.jsonl| {\"vector\": [0.5, 0.25]}"
+            })
+    void readsOtherPartitionsWithAMessage(String firstValue, String secondValue, String fileName, String lines)
+            throws IOException {
         List<InputFile> inputs = writePartitions(firstValue, secondValue, fileName, lines);
 
-        assertThat(SampleRows.readValues(VectorFiles.open(inputs, ReadOptions.DEFAULT))).startsWith(0.5f, 0.25f);
+        assertThat(SampleRows.readValues(VectorFiles.open(inputs, ReadOptions.DEFAULT)))
+                .startsWith(0.5f, 0.25f);
         assertThat(messages).singleElement().asString().endsWith("partition columns in directory names (1): z");
     }
 
-    private List<InputFile> writePartitions(String firstValue, String secondValue, String fileName, String lines) throws IOException {
+    private List<InputFile> writePartitions(String firstValue, String secondValue, String fileName, String lines)
+            throws IOException {
         for (String value : List.of(firstValue, secondValue)) {
-            Files.writeString(Files.createDirectories(directory.resolve("z=" + value)).resolve(fileName), lines.replace(';', '\n'));
+            Files.writeString(
+                    Files.createDirectories(directory.resolve("z=" + value)).resolve(fileName),
+                    lines.replace(';', '\n'));
         }
-        return new InputLocations(null, VectorFormat::isVectorFile, messages::add).expandLocations(List.of(directory.toString()));
+        return new InputLocations(null, VectorFormat::isVectorFile, messages::add)
+                .expandLocations(List.of(directory.toString()));
     }
 }

@@ -3,14 +3,14 @@ package org.gngtree.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default vector is never chosen beside, or within, data that cannot be read. */
 class VectorCandidatesTest {
@@ -18,13 +18,29 @@ class VectorCandidatesTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"records.hdf5", "records-latest.hdf5", "records.npz", "arrays.npz", "lists.npz", "tuples.npz", "text.parquet"})
+    @ValueSource(
+            strings = {
+                "records.hdf5",
+                "records-latest.hdf5",
+                "records.npz",
+                "arrays.npz",
+                "lists.npz",
+                "tuples.npz",
+                "text.parquet"
+            })
     void unreadableColumnOfVectorsIsAmbiguous(String name) throws IOException {
         assertAmbiguous(SampleRows.getResource("candidates-" + name), 10, 20, 30, 40);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[0.5, 0.25]", "(0.5, 0.25)", "{1,2,3}", "tensor([[0.5, 0.25]])", "(np.float32(0.5), np.float32(1))"})
+    @ValueSource(
+            strings = {
+                "[0.5, 0.25]",
+                "(0.5, 0.25)",
+                "{1,2,3}",
+                "tensor([[0.5, 0.25]])",
+                "(np.float32(0.5), np.float32(1))"
+            })
     void listAsTextInAnyRowIsAmbiguous(String text) throws IOException {
         for (Path file : writeTextFiles(text, "[10, 20]")) {
             assertAmbiguous(file, 10, 20, 10, 20);
@@ -66,8 +82,10 @@ class VectorCandidatesTest {
     }
 
     private static void assertAmbiguous(Path file, float... expectedBoxes) throws IOException {
-        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT)).hasMessageContainingAll("other", "box", "--vector-column");
-        for (ReadOptions options : List.of(selectVector("box"), new ReadOptions(List.of(), List.of("OTHER"), null, null, null))) {
+        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT))
+                .hasMessageContainingAll("other", "box", "--vector-column");
+        for (ReadOptions options :
+                List.of(selectVector("box"), new ReadOptions(List.of(), List.of("OTHER"), null, null, null))) {
             assertThat(SampleRows.readValues(file, options)).containsExactly(expectedBoxes);
         }
     }
