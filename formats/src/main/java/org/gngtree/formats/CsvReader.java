@@ -23,6 +23,7 @@ final class CsvReader extends RecordReader {
     private final SkippedLineCheck skippedLineCheck;
     private final TruncationCheck truncationCheck;
     private final boolean checksQuotedLines;
+    private final int[] otherCandidates;
 
     private final BitSet vectorColumns = new BitSet();
 
@@ -35,6 +36,7 @@ final class CsvReader extends RecordReader {
         super(input.getLocation());
         this.layout = layout;
         setColumns(layout.columns());
+        otherCandidates = layout.columns().listOtherCandidates(layout.columnNames(), options);
         checksQuotedLines = options.hasQuotes() == null;
         Arrays.stream(layout.columns().vectorIndexes()).forEach(vectorColumns::set);
         truncationCheck = new TruncationCheck(location, layout);
@@ -90,6 +92,7 @@ final class CsvReader extends RecordReader {
                 addNumber(field, layout.decimalMark(), index);
             }
         }
+        checkOtherLists(fields);
         int labelIndex = layout.columns().labelIndex();
         if (labelIndex >= 0) {
             String label = labelIndex < fields.size() ? CsvRecords.stripLabel(fields.get(labelIndex)) : "";
@@ -115,6 +118,19 @@ final class CsvReader extends RecordReader {
     @Override
     public void close() throws IOException {
         records.close();
+    }
+
+    /** The intended vector may be null in row 0, or in a notation that is not read. */
+    private void checkOtherLists(List<String> fields) throws InvalidVectorFileException {
+        for (int index : otherCandidates) {
+            String field = index < fields.size() ? CsvRecords.stripField(fields.get(index)) : "";
+            String name = layout.columnNames().get(index);
+            TextList list = TextList.parseText(field);
+            if (list.length() > 0 && field.startsWith("[")) {
+                throw createAmbiguityError(name);
+            }
+            checkTextList(name, list);
+        }
     }
 
     /** Returns the fields of the next row, or an empty list at the end. */
