@@ -132,7 +132,7 @@ def test_named_tuples_are_matched_to_the_axes(client, new_dataset):
         rows = list(frame[names].itertuples(index=False))
         assert new_dataset.search(rows[0], 1).ids.ravel().tolist() == [0]
         assert new_dataset.search(rows, 1).ids.ravel().tolist() == [0, 1, 2]
-    with pytest.raises(gngtree.ApiError, match="axis 0 is 'y' in the import"):
+    with pytest.raises(ValueError, match="not in the dataset's order"):
         new_dataset.import_rows(rows)
     with pytest.raises(ValueError, match="share only some names"):
         new_dataset.search(next(frame.iloc[:, ::-1].itertuples(index=False)), 1)

@@ -26,7 +26,7 @@ class ColumnNames(NamedTuple):
 
 
 def get_column_names(name: str, values: ArrayLike) -> ColumnNames:
-    """Returns the names along the last axis of a data frame, an Arrow table, a Series, a named tuple or a list of rows."""
+    """Returns the names on the last axis of a data frame, Arrow table, Series, named tuple or list of rows."""
     if not isinstance(values, list | tuple) or (hasattr(values, "_fields") and values and np.ndim(values[0]) == 0):
         return _read_names(values)
     row_names = {

@@ -87,6 +87,8 @@ class Dataset:
         axis_order = None
         with suppress(NotFoundError):
             axis_order = self._fetch_axis_order("rows", column_names)
+        if axis_order is not None and column_names.renamed_indexes:
+            raise ValueError(f"the fields of rows, {list(column_names.texts)}, are not in the dataset's order")
         # The cluster stores the names of the first import that has any, and refuses permuted ones.
         are_generated = column_names.are_default or bool(column_names.renamed_indexes)
         sent_names = [] if axis_order is None and are_generated else list(column_names.texts)
