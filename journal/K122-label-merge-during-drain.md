@@ -12,8 +12,7 @@ The second step finds the copy after a cancelled drain.
 
 **Rejected.** Keeping the draining worker among the replicas: a label file that is gone from every disk would block the drain for good, as an index file did in K109.
 
-**Limit.** Only a listed replica merges. If all replicas of a lost label file are on draining workers, the list becomes empty and none does; the damaged
-copies are kept. This follows from the code and was not tested.
+[K128](K128-unreadable-input.md) covers a lost label file whose replicas are all on draining workers.
 
 **Cost.** One more call per replica for each attempt to merge. While a lost label file has one or two reachable copies, each attempt calls every worker once.
 

@@ -14,4 +14,6 @@ copies, input checks, label merges and verification alike, whose callers already
 
 **Cost.** A call of over 30 s to a worker that only the leader cannot reach now fails.
 
+With the fix, the tester's script finished repair and drain in 79 s (one run).
+
 **Test.** `FailedDiskTest.copyFromADiskThatHangsContinuesAtAnotherSource` fails without the fix.

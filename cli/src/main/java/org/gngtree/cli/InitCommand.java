@@ -106,6 +106,12 @@ final class InitCommand implements Callable<Integer> {
                 throw new CommandFailure(
                         "--replace needs exactly one --coordinator or --worker address, got " + addresses.size());
             }
+            boolean isWorker =
+                    ClusterConfiguration.read(directory).getNode(replacedNode).role() == NodeRole.WORKER;
+            if (isWorker == workerAddresses.isEmpty()) {
+                throw new CommandFailure("%s is a %s, so --replace needs --%2$s"
+                        .formatted(replacedNode, isWorker ? "worker" : "coordinator"));
+            }
             return ClusterInitializer.replaceNode(directory, replacedNode, addresses.getFirst());
         }
         if (add) {

@@ -78,6 +78,8 @@ class ArgumentsTest {
                 .assertSuccess();
         runInProcess("init", "--directory", directory, "--add", "--worker", "127.0.0.1:7700")
                 .assertSuccess();
+        runInProcess("init", "--directory", directory, "--replace", "worker-0", "--coordinator", "127.0.0.1:7900")
+                .assertFailure("worker-0 is a worker, so --replace needs --worker");
         JsonNode result = runInProcess(
                         "init",
                         "--directory",

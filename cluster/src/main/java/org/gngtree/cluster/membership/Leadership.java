@@ -228,7 +228,10 @@ public final class Leadership {
         // Two voters have no majority once one of them has stopped.
         boolean mayBeRunning = isCoordinator(name) && voters.size() <= 2;
         if (!mayBeRunning && !hasHeartbeatTimedOut(name)) {
-            throw new ApiException(ErrorCode.CONFLICT, "node '" + name + "' is still running; stop it first");
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "node '" + name
+                            + "' is still running; stop it first, and wait until 'gngtree node list' no longer shows it as alive");
         }
         if (member.descriptor().role() == NodeRole.COORDINATOR) {
             awaitLog(log.removeMember(name));
