@@ -13,10 +13,11 @@
 | CSV | A bracketed list of several numbers in any row |
 | CSV, JSON Lines, Parquet | A list as text in any notation, if it is longer than the vector or only it has fractions |
 | `.npz` | An object array whose first value is an array, or a list or tuple of numbers |
-| `.npz`, HDF5 | Records with a field that is an array, and HDF5 records in the newest encoding, which jHDF cannot parse |
+| `.npz`, HDF5 | Records with a field that is an array |
 
 **Rejected.** Counting every object array would refuse `ids=frame["name"].to_numpy()`, so the first 4 KiB of the pickle are matched as bytes; nothing is unpickled.
 Counting every list as text would refuse a location such as `(52.5, 13.4)`. Records of scalars beside a matrix stay metadata, like the scalar columns beside a list.
+jHDF cannot parse the records of `libver="latest"`. Counting all of those refused valid files of `RandomFilesIT`, so `Hdf5Types` reads the datatype itself.
 
 **Cost.** The inspection of a Parquet file with a default list column decodes the first 100 rows of each string column. It skips a column whose pages need more than 1/32 of the heap.
 

@@ -13,10 +13,12 @@ with h5py.File("samples/candidates-pandas.hdf5", "w", libver="latest") as file:
 
 RECORDS = np.array([(1, vector) for vector in VECTORS], [("id", "i4"), ("embedding", "f4", 2)])
 METADATA = np.zeros(2, [("id", "i4"), ("name", "S4")])
-with h5py.File("samples/candidates-records-latest.hdf5", "w", libver="latest") as file:
-    file.update({"box": BOXES, "other": RECORDS})
-with h5py.File("samples/candidates-records.hdf5", "w", libver="earliest") as file:
-    file.update({"box": BOXES, "other": RECORDS, "metadata": METADATA})
+SCALAR_FIELDS = [(code, code) for code in ("i4", "f8", "S300", "bool", "c8", "V3")] + [("text", h5py.string_dtype())]
+for name, libver in ("records", "earliest"), ("records-latest", "latest"):
+    with h5py.File(f"samples/candidates-{name}.hdf5", "w", libver=libver) as file:
+        file["box"] = BOXES
+        file.create_dataset("other", (2,), [*SCALAR_FIELDS, ("embedding", "f4", 2)])
+        file.create_dataset("metadata", (2,), SCALAR_FIELDS)
 np.savez_compressed("samples/candidates-records.npz", box=BOXES, other=RECORDS, metadata=METADATA)
 
 NAMES, NUMBERS = np.array([None, "a"], object), np.array([0.5, 1], object)

@@ -1,19 +1,24 @@
 package org.gngtree.formats;
 
-import io.jhdf.object.datatype.CompoundDataType;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.StringData;
-import io.jhdf.object.datatype.VariableLength;
 import java.nio.ByteBuffer;
 
-/** Classifies HDF5 datatype messages by their first two bytes, so that an unusual type does not make a file unreadable. */
+/** Classifies HDF5 datatype messages, so that jHDF parses only numbers and strings. */
 final class Hdf5Types {
+    private static final int OPAQUE_CLASS = 5;
     private static final int COMPOUND_CLASS = 6;
+    private static final int ENUMERATION_CLASS = 8;
     private static final int VARIABLE_LENGTH_CLASS = 9;
     private static final int ARRAY_CLASS = 10;
+    private static final int COMPLEX_CLASS = 11;
     private static final int VARIABLE_LENGTH_STRING = 1;
+    private static final int OLD_MEMBER_SHAPE_BYTES = 28;
+
+    /** The size of the properties of the first classes: integer, float, time, string and bit field. */
+    private static final int[] PROPERTY_BYTES = {4, 12, 2, 0, 4};
 
     private Hdf5Types() {}
 
@@ -29,22 +34,54 @@ final class Hdf5Types {
 
     /** Returns whether each element is an array of a fixed or variable length, or a record with such a field. */
     static boolean isArray(ByteBuffer message) {
-        return getClassId(message) == ARRAY_CLASS
-                || (getClassId(message) == VARIABLE_LENGTH_CLASS && !isString(message))
-                || (getClassId(message) == COMPOUND_CLASS && hasArrayField(message));
+        return findArray(message.duplicate().order(message.order()));
     }
 
-    /** jHDF cannot parse the records that libver="latest" writes, so these may have one. */
-    private static boolean hasArrayField(ByteBuffer message) {
-        try {
-            return new CompoundDataType(message.duplicate().order(message.order()))
-                    .getMembers().stream()
-                            .anyMatch(member -> member.getDataType().getDataClass() == ARRAY_CLASS
-                                    || (member.getDataType() instanceof VariableLength type
-                                            && !type.isVariableLengthString()));
-        } catch (RuntimeException _) {
+    /** Reads a datatype up to its first array, or else to its end. jHDF cannot parse the versions above 3. */
+    private static boolean findArray(ByteBuffer message) {
+        if (getClassId(message) == ARRAY_CLASS
+                || (getClassId(message) == VARIABLE_LENGTH_CLASS && !isString(message))) {
             return true;
         }
+        int classId = getClassId(message);
+        int header = message.getInt();
+        int version = (header >> 4) & 0x0F;
+        int memberCount = (header >> Byte.SIZE) & 0xFFFF;
+        int elementBytes = message.getInt();
+        switch (classId) {
+            case COMPOUND_CLASS -> {
+                int offsetBytes = version < 3
+                        ? Integer.BYTES
+                        : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(elementBytes), Byte.SIZE);
+                for (int member = 0; member < memberCount; member++) {
+                    skipName(message, version);
+                    if (findArray(Hdf5Storage.skipBytes(
+                            message, offsetBytes + (version == 1 ? OLD_MEMBER_SHAPE_BYTES : 0)))) {
+                        return true;
+                    }
+                }
+            }
+            case ENUMERATION_CLASS -> {
+                findArray(message);
+                for (int member = 0; member < memberCount; member++) {
+                    skipName(message, version);
+                }
+                Hdf5Storage.skipBytes(message, (long) memberCount * elementBytes);
+            }
+            case VARIABLE_LENGTH_CLASS, COMPLEX_CLASS -> findArray(message);
+            case OPAQUE_CLASS -> Hdf5Storage.skipBytes(message, memberCount & 0xFF);
+            default -> Hdf5Storage.skipBytes(message, classId < PROPERTY_BYTES.length ? PROPERTY_BYTES[classId] : 0);
+        }
+        return false;
+    }
+
+    /** Before version 3, a name and its terminator are padded to 8 bytes. */
+    private static void skipName(ByteBuffer message, int version) {
+        int length = 1;
+        while (message.get() != 0) {
+            length++;
+        }
+        Hdf5Storage.skipBytes(message, version < 3 ? Math.floorMod(-length, Long.BYTES) : 0);
     }
 
     /** HDF5 lets a number occupy any bits of its bytes. The readers decode only full-width integers and IEEE 754 floats. */
