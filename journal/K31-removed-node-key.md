@@ -20,7 +20,11 @@ A node whose `cluster.json` is outdated accepts the old key until it has the cat
 | Refuse certificates whose name `cluster.json` lacks | Running nodes accept added ones without a restart, and the files of most nodes never list later workers |
 
 A complete fix needs an explicit revocation that the catalog distributes, which is a new operator command. Until then,
-`init --rotate-certificates` revokes every old key.
+`init --rotate-certificates` revokes every old key, with an outage.
 
-**Tests.** `TransportSecurityTest.refusesKeyOfReplacedNode` and `refusesReplacedKeyOnEstablishedConnection`, and `RaftPortTest.membersWithReplacedKeyElectNoLeader`.
+`init --replace` on a removed worker's name revokes its key alone, once each node has restarted with the new file. In one run with real processes and TLS, the old
+machine then exited and did not register. The entry must stay in `cluster.json`, and nothing enforces the step, so the bug stays open. It does not suit a
+coordinator, because a sole voter would wait for that entry.
+
+**Tests.** `TransportSecurityTest.refusesKeyOfReplacedNode` and `refusesReplacedKeyOnEstablishedConnection`, `refusesKeyOfRemovedWorkerAfterItsReplacementInTheConfiguration`, and `RaftPortTest.membersWithReplacedKeyElectNoLeader`.
 `TransportSecurityTest.refusesKeyOfRemovedNode` is expected to fail.

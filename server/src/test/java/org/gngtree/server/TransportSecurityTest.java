@@ -133,6 +133,20 @@ class TransportSecurityTest {
         assertRefused(coordinatorTls, MutualTls.create(readCredentials("worker-1")));
     }
 
+    /** The manual's step for a machine that leaves: the coordinator restarts with a replacement that never runs. */
+    @Test
+    void refusesKeyOfRemovedWorkerAfterItsReplacementInTheConfiguration() throws IOException {
+        Path path = directory.resolve("own");
+        NodeAddress address = NodeAddress.parse("127.0.0.1:9000");
+        ClusterInitializer.addNodes(path, List.of(), List.of(address));
+        MutualTls removedTls = MutualTls.create(readCredentials("worker-1"));
+        ClusterInitializer.replaceNode(path, "worker-1", address);
+        MutualTls coordinatorTls = MutualTls.create(readCredentials("coordinator-0"));
+        recordGenerations(ClusterConfiguration.read(path), coordinatorTls);
+
+        assertRefused(coordinatorTls, removedTls);
+    }
+
     @Test
     void refusesUnencryptedPeers() throws IOException {
         assertRefused(MutualTls.create(own), null);
