@@ -137,6 +137,11 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
                     ModelState next = state.beginStep(Event.DISK_FAULT, index);
                     replaceDisk(next.editMember(index), log.getPrefix(size), damaged);
                     successors.accept(next);
+                    if (state.members[index].finalRemovals != 0) {
+                        ModelState withRemovals = next.beginStep("RESTORE_REMOVALS", index);
+                        withRemovals.editMember(index).finalRemovals = state.members[index].finalRemovals;
+                        successors.accept(withRemovals);
+                    }
                 }
             }
         }
@@ -169,6 +174,7 @@ record ModelFaultSteps(ModelScenario scenario, ModelState state, Consumer<ModelS
         member.damaged = damaged;
         member.hasBootstrapMarker = false;
         member.stale = true;
+        member.finalRemovals = 0;
         member.knownEpochs = KnownEpochs.NONE.withEpoch(
                 Epochs.getEpoch(member.term), member.knownEpochs.getSupersededEpochs(Epochs.getEpoch(member.term)));
         member.restartProcess();

@@ -29,6 +29,9 @@ final class ModelMember implements Cloneable {
     /** Whether this process has that name, and has not claimed it since its start. */
     boolean needsClaim;
 
+    /** The names of which this member has stored a final removal. */
+    int finalRemovals;
+
     KnownEpochs knownEpochs = KnownEpochs.NONE;
 
     Role role = Role.POLLING;
@@ -130,6 +133,7 @@ final class ModelMember implements Cloneable {
                 .append((char) ((hasOldConfiguration ? 2 : 0) | (needsClaim ? 1 : 0)))
                 .append((char) knownClaim)
                 .append((char) ownClaim)
+                .append((char) renameMembers.applyAsInt(finalRemovals))
                 .append((char) encodeKnownEpochs())
                 .append((char) appliedCount)
                 .append((char) commitCount)

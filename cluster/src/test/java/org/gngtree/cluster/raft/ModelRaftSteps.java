@@ -30,7 +30,9 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
     /** The counterpart of {@link MemberGenerations#checkSender}. A replaced process that learns of it has stopped. */
     private boolean canSend(int sender, int receiver) {
         int claim = state.members[sender].knownClaim;
-        boolean isAccepted = claim >= state.members[receiver].knownClaim && !state.isReplaced(receiver, claim);
+        boolean isAccepted = claim >= state.members[receiver].knownClaim
+                && !state.isReplaced(receiver, claim)
+                && (state.members[receiver].finalRemovals & ~state.members[sender].finalRemovals) == 0;
         return state.getNameIndex(sender) != state.getNameIndex(receiver) && (isAccepted || !rules.checksGenerations());
     }
 
@@ -102,16 +104,48 @@ record ModelRaftSteps(ModelScenario scenario, RejoinRules rules, ModelState stat
         if (leader.commitCount < leader.log.getSize()) {
             return;
         }
+        if (last.previousVoters() == 0
+                && last.voters() == 1 << index
+                && scenario.allowsEvent(state, Event.FINAL_REMOVAL)) {
+            recordFinalRemovals(index);
+        }
         if (last.previousVoters() != 0) {
             appendEntry(state.beginStep("END_JOINT_CONFIGURATION", index), index, last.voters(), 0);
         } else if (scenario.allowsEvent(state, Event.MEMBERSHIP_CHANGE)) {
             for (int other = 0; other < state.nameCount; other++) {
                 int voters = last.voters() ^ (1 << other);
                 if (((voters & last.voters()) >> state.getNameIndex(index) & 1) != 0
-                        && (voters < last.voters() || state.members[other].acceptsTerm(leader.term))) {
-                    appendEntry(state.beginStep(Event.MEMBERSHIP_CHANGE, other), index, voters, last.voters());
+                        && (voters < last.voters() || canAddVoter(leader, other))) {
+                    ModelState next = state.beginStep(Event.MEMBERSHIP_CHANGE, other);
+                    if (rules.refusesRemovedNames() && (voters & state.finalRemovals) != 0) {
+                        next.violation = RejoinModel.REMOVED_VOTER;
+                    }
+                    if (voters > last.voters()) {
+                        // A poll between the two starts the addition.
+                        next.editMember(other).finalRemovals |= leader.finalRemovals;
+                    }
+                    appendEntry(next, index, voters, last.voters());
                 }
             }
+        }
+    }
+
+    private boolean canAddVoter(ModelMember leader, int index) {
+        return state.members[index].acceptsTerm(leader.term)
+                && (!rules.refusesRemovedNames() || (leader.finalRemovals >> index & 1) == 0);
+    }
+
+    /** The counterpart of {@link MemberGenerations#recordRemoval}. Any former voter may have claimed its name again. */
+    private void recordFinalRemovals(int index) {
+        int formerVoters = ~(1 << index)
+                & state.members[index].log.entries().stream()
+                        .mapToInt(Entry::voters)
+                        .reduce(0, (first, second) -> first | second);
+        for (int names = formerVoters; names != 0; names = (names - 1) & formerVoters) {
+            ModelState next = state.beginStep(Event.FINAL_REMOVAL, index);
+            next.editMember(index).finalRemovals |= names;
+            next.finalRemovals |= names;
+            successors.accept(next);
         }
     }
 

@@ -17,6 +17,8 @@ final class ModelState {
     int replacedName;
     /** The epoch of the first forced recovery, or 0. No rule can read this field. */
     long firstRecoveryEpoch;
+    /** The names whose removal any member has made final. No rule can read this field. */
+    int finalRemovals;
     /** The members in cluster.json, as a bit mask. */
     int configuredMembers;
     /** The committed entries of the latest epoch that has any. No rule can read this field. */
@@ -47,6 +49,7 @@ final class ModelState {
         next.configuredMembers = configuredMembers;
         next.committedLog = committedLog;
         next.replacedName = replacedName;
+        next.finalRemovals = finalRemovals;
         next.firstRecoveryEpoch = firstRecoveryEpoch;
         return next;
     }
@@ -115,7 +118,7 @@ final class ModelState {
         if (replacedName != 0) {
             members[nameCount].appendKey(key.append((char) renameMembers.applyAsInt(replacedName)), renameMembers);
         }
-        key.append((char) firstRecoveryEpoch);
+        key.append((char) firstRecoveryEpoch).append((char) renameMembers.applyAsInt(finalRemovals));
         for (byte count : eventCounts) {
             key.append((char) count);
         }
@@ -132,7 +135,8 @@ final class ModelState {
         MEMBERSHIP_CHANGE,
         FORCED_RECOVERY,
         REPLACEMENT,
-        DUPLICATION
+        DUPLICATION,
+        FINAL_REMOVAL
     }
 
     private record Step(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record RejoinModel(ModelScenario scenario, RejoinRules rules) {
     static final String LOST_ENTRY = "a leader lacks a committed entry of its epoch";
     static final String REPLACED_ENTRY = "a member replaced an entry that it had applied";
+    static final String REMOVED_VOTER = "a leader added a member whose removal is final";
     static final String NEEDLESS_STOP = "a poll of all members is insufficient although the intact ones could continue";
     static final String DISCARDED_RECOVERY =
             "a member discarded the log of a forced recovery for that of an earlier one";
@@ -55,7 +56,9 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             }
             new ModelRaftSteps(scenario, rules, state, successors::add).addSteps(index);
             new ModelFaultSteps(scenario, state, successors::add).addSteps(index);
-            if (!state.members[index].isCaughtUp() || state.members[index].fenceTerm != 0) {
+            if (!state.members[index].isCaughtUp()
+                    || state.members[index].fenceTerm != 0
+                    || state.members[index].finalRemovals != state.finalRemovals) {
                 addPolls(state, index, successors::add);
             }
         }
@@ -87,6 +90,12 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
         if (rules.checksGenerations() && IntStream.of(peers).anyMatch(peer -> state.isReplaced(peer, latestClaim))) {
             return;
         }
+        int finalRemovals = IntStream.of(peers)
+                .map(peer -> state.members[peer].finalRemovals)
+                .reduce(0, (first, second) -> first | second);
+        if (rules.refusesRemovedNames() && (processes & finalRemovals) != 0) {
+            return;
+        }
         ModelState next = state.beginStep(state.members[index].isStarted() ? "REPEAT_POLL" : "POLL", index);
         ModelMember member = next.editMember(index);
         long minTerm = member.fenceTerm;
@@ -95,6 +104,7 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             ModelMember replier = peer == index ? member : next.editMember(peer);
             replier.raiseTerm(minTerm);
             replier.knownClaim = Math.max(replier.knownClaim, state.members[index].knownClaim);
+            replier.finalRemovals |= state.members[index].finalRemovals;
             if (peer == index || replier.term >= minTerm) {
                 MemberState reply = replier.toMemberState();
                 replies.put(Integer.toString(state.getNameIndex(peer)), reply);
@@ -103,16 +113,18 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
             }
         }
         member.knownClaim = latestClaim;
+        member.finalRemovals = finalRemovals;
         member.fenceTerm = 0;
-        List<String> configuredNames =
-                ModelMember.listNames(member.hasOldConfiguration ? 1 << index : state.configuredMembers);
+        List<String> configuredNames = ModelMember.listNames(
+                member.hasOldConfiguration ? 1 << index : state.configuredMembers & ~finalRemovals);
         PollResult poll = rules.createPoll(Integer.toString(state.getNameIndex(index)), replies, configuredNames);
         evaluatePoll(next, index, poll, minTerm != 0, successors);
     }
 
     /** After a second forced recovery a member must wait, and so must the others until the first recovery has led. */
     private boolean isStopNeedless(ModelState state, int index, PollResult poll) {
-        if (poll.states().size() < Integer.bitCount(state.configuredMembers)) {
+        int absentNames = rules.refusesRemovedNames() ? state.members[index].finalRemovals : 0;
+        if (poll.states().size() < Integer.bitCount(state.configuredMembers & ~absentNames)) {
             return false;
         }
         if (scenario.diskFaults() == DiskFaults.OLD_CONFIGURATION) {
@@ -134,7 +146,11 @@ record RejoinModel(ModelScenario scenario, RejoinRules rules) {
                 next.violation = NEEDLESS_STOP;
             }
             // Any other insufficient poll changes no state.
-            if (fenced || next.violation != null || next.firstRecoveryEpoch != 0 || next.replacedName != 0) {
+            if (fenced
+                    || next.violation != null
+                    || next.firstRecoveryEpoch != 0
+                    || next.replacedName != 0
+                    || next.finalRemovals != 0) {
                 successors.accept(next);
             }
             return;

@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Explores {@link RejoinModel}. A scenario lists the members, the initial voters, the kind of disk faults, and the maximum
- * counts of commands, elections, fences, restarts, disk faults, membership changes, forced recoveries, replacements
- * and duplications.
+ * counts of commands, elections, fences, restarts, disk faults, membership changes, forced recoveries, replacements,
+ * duplications and final removals.
  */
 class RejoinModelTest {
     private static final String OLD_COPY_OF_SOLE_VOTER = "3 1 TOLERATED 0 1 0 0 1 1 0";
@@ -21,6 +21,7 @@ class RejoinModelTest {
     private static final String OLD_CONFIGURATION = "3 1 OLD_CONFIGURATION 0 1 0 1 1 2 0";
     private static final String TWO_PROCESSES = "3 3 TOLERATED 1 1 0 0 0 0 0 1";
     private static final String EQUAL_GENERATIONS = "3 3 TOLERATED 1 1 0 0 0 0 0 0 1";
+    private static final String GROWTH_AFTER_FINAL_REMOVAL = "3 2 TOLERATED 0 1 0 0 1 2 0 0 0 1";
     private static final String SECOND_HISTORY = "2 1 UNRESTRICTED 1 2 0 0 1 1 0";
 
     @ParameterizedTest
@@ -46,6 +47,13 @@ class RejoinModelTest {
     }
 
     @Test
+    void reversibleRemovalsLoseCommittedEntry() {
+        assertThat(exploreScenario(GROWTH_AFTER_FINAL_REMOVAL, RejoinRules.WITH_REVERSIBLE_REMOVALS)
+                        .violation())
+                .isEqualTo(RejoinModel.LOST_ENTRY);
+    }
+
+    @Test
     void releasedRulesReplaceAppliedEntry() {
         assertThat(exploreScenario(SECOND_HISTORY, RejoinRules.RELEASED).violation())
                 .isEqualTo(RejoinModel.REPLACED_ENTRY);
@@ -62,6 +70,8 @@ class RejoinModelTest {
                 OLD_CONFIGURATION,
                 TWO_PROCESSES,
                 EQUAL_GENERATIONS,
+                GROWTH_AFTER_FINAL_REMOVAL,
+                "3 3 TOLERATED 0 1 0 1 0 2 0 0 0 1",
                 "1 0 TOLERATED 2 3 0 2 1 0 1",
                 "2 2 TOLERATED 0 2 0 0 1 1 1",
                 "3 3 TOLERATED 0 1 0 1 0 1 1",
@@ -86,6 +96,7 @@ class RejoinModelTest {
                 "3 3 TOLERATED 1 1 0 1 0 0 0 0 1",
                 "5 5 TOLERATED 1 1 1 0 0 0 0 0 1",
                 "3 3 TOLERATED 0 1 0 1 1 1 1",
+                "3 2 TOLERATED 0 1 0 1 1 3 0 0 0 1",
                 "3 3 TOLERATED 0 1 0 1 1 3 0",
                 "3 3 TOLERATED 0 2 0 0 1 2 1",
                 "3 3 TOLERATED 1 2 0 2 2 0 0",

@@ -16,6 +16,13 @@ enum RejoinRules {
             return false;
         }
     },
+    /** A poll skips each removed name, although a process may claim it again. */
+    WITH_REVERSIBLE_REMOVALS {
+        @Override
+        boolean refusesRemovedNames() {
+            return false;
+        }
+    },
     /** Release 0.3.0 let the higher epoch win, stopped both sides of every conflict, and knew a voter only by its name. */
     RELEASE_0_3_0 {
         @Override
@@ -75,6 +82,10 @@ enum RejoinRules {
     }
 
     boolean claimsNames() {
+        return true;
+    }
+
+    boolean refusesRemovedNames() {
         return true;
     }
 
