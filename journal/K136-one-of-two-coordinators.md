@@ -20,4 +20,9 @@ Skipping every removed name in the poll would let an old copy of the sole voter 
 
 **Tests.** `RetirementTest.oneOfTwoMembersIsRemovedWhileItRuns` and `groupShrinksFromFiveMembersToOne`, and `NodeRemovalTest.onlyOneOfTwoCoordinatorsIsRemovedWhileItRuns`.
 `MembershipTest.leaderRefusesItsOwnRemoval` and `NodeRemovalTest.runningLeaderOfThreeCoordinatorsIsNotRemoved` replace an assertion that the log refuses a running leader.
-`RejoinModel` already removes running members. It does not model final removals.
+`RejoinModel` removes running members and makes removals final. It loses a commit if a skipped name may return, which confirms the second rejection. With the present rule,
+no commit is lost and no such name is added in the bounds `3 2 TOLERATED 0 1 0 0 1 2 0 0 0 1` (113,369 states) and `3 3 TOLERATED 0 1 0 1 0 2 0 0 0 1` (10,104).
+
+The model assumes that a member stores the leader's removals in the poll that starts its addition. Without that, it found a trace in which the added member hears of none and the
+leader's disk is then erased, so that the removed name can be added again. In the program, that needs all polls from the leader and all its replies to be lost during the addition.
+With a restart and a third membership change, the exploration did not finish in 8 minutes. Removals that are not final are not modelled.

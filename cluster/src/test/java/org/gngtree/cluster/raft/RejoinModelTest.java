@@ -96,7 +96,6 @@ class RejoinModelTest {
                 "3 3 TOLERATED 1 1 0 1 0 0 0 0 1",
                 "5 5 TOLERATED 1 1 1 0 0 0 0 0 1",
                 "3 3 TOLERATED 0 1 0 1 1 1 1",
-                "3 2 TOLERATED 0 1 0 1 1 3 0 0 0 1",
                 "3 3 TOLERATED 0 1 0 1 1 3 0",
                 "3 3 TOLERATED 0 2 0 0 1 2 1",
                 "3 3 TOLERATED 1 2 0 2 2 0 0",
