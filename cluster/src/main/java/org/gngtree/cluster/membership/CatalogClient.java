@@ -64,6 +64,7 @@ public final class CatalogClient {
     private volatile Map<String, Long> silenceNanos = Map.of();
     private final Set<String> unreportedStragglers = new ConcurrentSkipListSet<>();
     private volatile String preferredAddress;
+    private volatile @Nullable String pollingLeaderAddress;
 
     public CatalogClient(
             String nodeName,
@@ -128,6 +129,10 @@ public final class CatalogClient {
         return isSynchronized
                 && syncNanoTime != null
                 && !tasks.hasElapsed(syncNanoTime, getHeartbeatInterval().plus(maxDelay));
+    }
+
+    void recordPollingLeader(String address) {
+        pollingLeaderAddress = address;
     }
 
     /** Returns whether the leader last reported that it has no recent heartbeat from {@code node}. */
@@ -365,13 +370,18 @@ public final class CatalogClient {
         return reply;
     }
 
-    /** Includes the registered addresses, so that a replaced coordinator is found without a configuration change. */
+    /**
+     * Includes the registered addresses, so that a replaced coordinator is found without a configuration change. A leader that
+     * has only polled this node may belong to a restored copy, so it is included only once the others have had time for an election.
+     */
     private List<String> listCoordinatorAddresses() {
         Stream<String> registered = getCatalog().members().values().stream()
                 .map(Member::descriptor)
                 .filter(descriptor -> descriptor.role() == NodeRole.COORDINATOR)
                 .map(NodeDescriptor::address);
-        return Stream.concat(configuredAddresses.stream(), registered)
+        Stream<String> polling =
+                Stream.ofNullable(pollingLeaderAddress).filter(_ -> !hasLeaderContact(LEADER_SEARCH_TIMEOUT));
+        return Stream.concat(Stream.concat(configuredAddresses.stream(), registered), polling)
                 .distinct()
                 .toList();
     }

@@ -2,8 +2,11 @@ package org.gngtree.cluster.membership;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gngtree.cluster.catalog.Member;
@@ -18,8 +21,9 @@ import org.gngtree.cluster.rpc.RpcMethod;
  * advance, because an overloaded one cannot complete a handshake in time.
  */
 final class HeartbeatPoller {
-    static final RpcMethod<Boolean, Heartbeat> POLL = RpcMethod.define(
-            "heartbeat.poll", RpcMethod.Purpose.LIVENESS, Duration.ofSeconds(5), Boolean.class, Heartbeat.class);
+    /** The request is the leader's address, which the node may not know if all coordinators have moved. */
+    static final RpcMethod<String, Heartbeat> POLL = RpcMethod.define(
+            "heartbeat.poll", RpcMethod.Purpose.LIVENESS, Duration.ofSeconds(5), String.class, Heartbeat.class);
 
     private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(500);
 
@@ -31,27 +35,41 @@ final class HeartbeatPoller {
     private final Set<String> connectedNodes = ConcurrentHashMap.newKeySet();
     private final Set<String> pendingNodes = ConcurrentHashMap.newKeySet();
 
+    /** Keeps dead nodes from using the new connections of every pass. */
+    private int rotationDistance;
+
     HeartbeatPoller(NodeContext node, FailureDetector detector) {
         this.node = node;
         this.detector = detector;
     }
 
-    /** Starts a poll of the late {@code members}, and then of those without a connection. One thread calls this periodically. */
-    void startPolls(Collection<Member> members) {
+    /**
+     * Starts a poll of the late {@code members}, then of those without a connection, and with {@code includesTimedOut} of the
+     * timed-out ones in turn. One thread calls this periodically.
+     */
+    void startPolls(Collection<Member> members, boolean includesTimedOut) {
         long nanoTime = node.scheduler().getNanoTime();
         long maxSilenceNanos =
                 Heartbeat.getInterval(members.size()).plus(MAX_HEARTBEAT_DELAY).toNanos();
         Deque<NodeDescriptor> targets = new ArrayDeque<>();
+        List<NodeDescriptor> timedOutTargets = new ArrayList<>();
         for (Member member : members) {
             String name = member.descriptor().name();
-            if (detector.getTimedOutNodes().contains(name) || pendingNodes.contains(name)) {
+            if (pendingNodes.contains(name)) {
                 continue;
             }
-            if (detector.getSilenceNanos(name, nanoTime) > maxSilenceNanos) {
+            if (detector.getTimedOutNodes().contains(name)) {
+                timedOutTargets.add(member.descriptor());
+            } else if (detector.getSilenceNanos(name, nanoTime) > maxSilenceNanos) {
                 targets.addFirst(member.descriptor());
             } else if (!connectedNodes.contains(name)) {
                 targets.addLast(member.descriptor());
             }
+        }
+        if (includesTimedOut) {
+            rotationDistance += MAX_NEW_CONNECTION_COUNT;
+            Collections.rotate(timedOutTargets, rotationDistance);
+            targets.addAll(timedOutTargets);
         }
         int newConnectionCount = 0;
         for (NodeDescriptor target : targets) {
@@ -63,7 +81,7 @@ final class HeartbeatPoller {
 
     private void startPoll(NodeDescriptor target) {
         pendingNodes.add(target.name());
-        node.rpc().startCall(target, POLL, true).whenComplete((heartbeat, error) -> {
+        node.rpc().startCall(target, POLL, node.self().address()).whenComplete((heartbeat, error) -> {
             if (error == null) {
                 connectedNodes.add(target.name());
                 detector.recordHeartbeat(heartbeat, node.scheduler().getNanoTime());

@@ -27,7 +27,10 @@ public final class HeartbeatSender {
 
     public void start() {
         deliveryNanoTime = node.scheduler().getNanoTime();
-        node.rpc().registerAsyncHandler(HeartbeatPoller.POLL, _ -> CompletableFuture.completedFuture(answerPoll()));
+        node.rpc()
+                .registerAsyncHandler(
+                        HeartbeatPoller.POLL,
+                        leaderAddress -> CompletableFuture.completedFuture(answerPoll(leaderAddress)));
         node.scheduler().startThread(this::sendHeartbeats);
     }
 
@@ -48,7 +51,8 @@ public final class HeartbeatSender {
                         node.self(), node.getTaskSlotCount(), node.settings().maxSubtreeBytes()));
     }
 
-    private Heartbeat answerPoll() {
+    private Heartbeat answerPoll(String leaderAddress) {
+        node.catalogClient().recordPollingLeader(leaderAddress);
         return heartbeats
                 .get()
                 .filter(_ -> !node.tasks().hasElapsed(deliveryNanoTime, MAX_STALL))

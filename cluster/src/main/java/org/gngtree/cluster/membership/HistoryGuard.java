@@ -142,6 +142,10 @@ final class HistoryGuard {
         return Optional.of(reason);
     }
 
+    boolean isConfirmed() {
+        return isConfirmed;
+    }
+
     boolean hasLostHistory() {
         return findLossMessage().isPresent();
     }

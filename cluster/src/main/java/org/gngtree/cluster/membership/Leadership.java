@@ -240,7 +240,8 @@ public final class Leadership {
 
     /** Polls the late nodes, and recomputes the set of unresponsive nodes that sync replies carry. */
     public void updateTimedOutNodes() {
-        heartbeatPoller.startPolls(getCatalog().members().values());
+        // Once half of the workers follow this leader, the others learn its address from their catalogs.
+        heartbeatPoller.startPolls(getCatalog().members().values(), !historyGuard.isConfirmed());
         failureDetector.checkTimeouts(
                 getCatalog().members().keySet(), node.scheduler().getNanoTime());
     }
