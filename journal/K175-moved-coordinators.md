@@ -19,4 +19,5 @@ the worker from calling the copy during an election of its own cluster.
 
 **Cost.** An address per poll, and up to 20 connection attempts per second to dead nodes while the history is unconfirmed.
 
-**Test.** `MovedCoordinatorTest`.
+**Test.** `MovedCoordinatorTest`. The longer poll changed the random draws of `VerifyTest.versionWithoutIntactRowFilesIsValid`, whose client then abandoned its first
+attempt and missed that report. It now makes one attempt.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -32,6 +33,7 @@ class VerifyTest {
             if (awaitsPreloading) {
                 scripted.client.sleep(Duration.ofSeconds(30));
             }
+            DatasetStatus.Version version = datasets.getStatus().versions().getFirst();
             List<String> rowFileNames = new ArrayList<>();
             for (SimulatedNode node : scripted.cluster.getNodes()) {
                 SimulatedDisk disk = node.getMachine().getDisk();
@@ -48,9 +50,13 @@ class VerifyTest {
             }
             assertThat(rowFileNames).isNotEmpty();
 
-            VerifyReport report = datasets.verifyVersion(
-                            datasets.getStatus().versions().getFirst())
-                    .orElseThrow();
+            // One attempt, because a deleted file that an abandoned attempt has noticed is merely absent.
+            VerifyReport report = scripted.client.callNode(
+                    scripted.client.drawNode(),
+                    api -> api.verifyVersion(scripted.dataset.getName(), version.version()));
+            assertThat(report)
+                    .extracting(VerifyReport::version, VerifyReport::rowCount, VerifyReport::treeDigest)
+                    .containsExactly(version.version(), version.rowCount(), version.treeDigest());
             assertThat(report.problems()).isEmpty();
             assertThat(report.damagedReplicas()).isEmpty();
             assertThat(report.valid()).isTrue();
