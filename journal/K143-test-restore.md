@@ -23,9 +23,15 @@ The check precedes every request, so the copy's leader cannot poll the original'
 | Accept a later epoch only from a registered address | A worker of the copy could still register under its name, with a higher generation |
 | Give the copy a new `cluster_id` | A new command, and a restore without it would stay unsafe |
 
+**Second fix.** Another tester restored five coordinators and deleted one from the copy's file. Four of five are a sufficient poll, and Ratis dialled the fifth at the address in the
+log, which was the original's. That coordinator joined the copy's group, and the conflict then stopped all of the original's. A member now dials only the Raft addresses from its
+file or from a poll, which passes the check above. Ratis needs an address for each voter, so any other one gets the member's own, where its messages are refused.
+Two voters whose files omit each other therefore exchange no Raft messages.
+
 **Limit.** A copy whose `cluster.json` lists an address of the original is configured to join it. Its files and messages equal those of a documented replacement.
 
 **Cost.** One optional field in the hello. Two nodes whose files omit each other connect only once the receiver's catalog lists the caller, and a refusal is retried after 5 s.
 Without TLS, a replaced worker that reaches only a leader which its file lacks is refused instead of being told to exit.
 
-**Tests.** `RestoredCopyIT`, with raised and with unchanged generations, and three cases of `PeerAdmissionTest`.
+**Tests.** `RestoredCopyIT`, with raised and with unchanged generations, three cases of `PeerAdmissionTest`, and
+`MembershipTest.voterThatOptionsOmitGetsNoEntryUntilItHasPolled`.

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,6 +102,7 @@ final class GatedRpc implements RaftServerRpc {
     /** Closes a connection that may be half-open or in a long backoff. Ratis would keep using it indefinitely. */
     void resetConnection(RaftPeerId peerId) {
         RatisMember.BACKGROUND.execute(() -> {
+            locatePeer(peerId);
             // With the interrupt flag set, Ratis skips a graceful shutdown of 3 s, which an open stream never
             // completes.
             Thread.currentThread().interrupt();
@@ -108,12 +110,34 @@ final class GatedRpc implements RaftServerRpc {
         });
     }
 
-    /** Prefers a member's current address to the one in the log. */
+    /** The first poll of a peer may have arrived during this member's start, too early for {@link #reconnectPeer}. */
+    private synchronized void locatePeer(RaftPeerId peerId) {
+        RaftPeer peer = peers.get(peerId);
+        Member member = memberLookup.apply(peerId.toString());
+        if (peer != null
+                && member != null
+                && peer.getAddress().equals(getLocalAddress())
+                && !member.raftAddress().equals(getLocalAddress())) {
+            reconnectPeer(member);
+        }
+    }
+
+    /**
+     * Ignores the addresses in the log, which in a restored copy are those of the original cluster. A peer that neither the
+     * options nor a poll has located gets this member's address, where the gate refuses its messages.
+     */
     @Override
     public synchronized void addRaftPeers(Collection<RaftPeer> newPeers) {
         for (RaftPeer peer : newPeers) {
             Member member = memberLookup.apply(peer.getId().toString());
-            peers.putIfAbsent(peer.getId(), member == null ? peer : RatisSettings.createPeer(member));
+            peers.putIfAbsent(
+                    peer.getId(),
+                    member == null
+                            ? RaftPeer.newBuilder()
+                                    .setId(peer.getId())
+                                    .setAddress(getLocalAddress())
+                                    .build()
+                            : RatisSettings.createPeer(member));
         }
         sender.addRaftPeers(peers.values());
     }
@@ -173,6 +197,12 @@ final class GatedRpc implements RaftServerRpc {
     public void close() throws IOException {
         listener.close();
         sender.getProxies().close();
+    }
+
+    /** The server has no id yet while it constructs this object. */
+    private String getLocalAddress() {
+        return Objects.requireNonNull(memberLookup.apply(gatedServer.getId().toString()))
+                .raftAddress();
     }
 
     private RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {

@@ -276,6 +276,10 @@ final class LoopbackGroup implements Closeable {
         unpolledMembers.add(index);
     }
 
+    void unblockPolls(int index) {
+        unpolledMembers.remove(index);
+    }
+
     /** Delays the reply to each poll that raises the term, as a slow disk does. */
     void setFenceReplyDelay(Duration delay) {
         fenceReplyDelay = delay;

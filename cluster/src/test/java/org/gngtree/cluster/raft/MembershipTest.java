@@ -53,6 +53,29 @@ class MembershipTest {
         }
     }
 
+    /** For a restored copy of the group, the address in the log is that of the original's member. */
+    @Test
+    void voterThatOptionsOmitGetsNoEntryUntilItHasPolled() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            group.startGroup(10);
+            int[] others = group.listOthers(4);
+            group.stopMembers(others);
+            group.blockPolls(4);
+            for (int index : others) {
+                group.configureMembers(index, others);
+            }
+            group.startMembers(others);
+            int entryCount = group.getStateMachine(4).getIds().size();
+
+            group.commitCommands(10);
+            group.awaitPolls(group.awaitLeader(), 5);
+
+            assertThat(group.getStateMachine(4).getIds()).hasSize(entryCount);
+            group.unblockPolls(4);
+            group.awaitConvergence();
+        }
+    }
+
     @Test
     void leaderRefusesItsOwnRemoval() {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
