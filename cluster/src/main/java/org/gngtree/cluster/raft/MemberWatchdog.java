@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects a member that Ratis has closed, storage that hangs and connections that have gone unresponsive. A leader commits
- * only what it has flushed itself but keeps sending heartbeats, so its hung disk would block the whole group.
+ * only what it has flushed itself but keeps sending heartbeats, so its hung or slow disk would block the whole group.
  */
 final class MemberWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
@@ -20,6 +20,7 @@ final class MemberWatchdog {
     private final RatisMember member;
     private final StallDetector detector = new StallDetector();
 
+    private FlushLagDetector lagDetector = new FlushLagDetector();
     private CompletableFuture<StallDetector.Progress> progress;
 
     /** The checks of the current stall that precede the end of a snapshot's decoding, which can take minutes. */
@@ -48,7 +49,7 @@ final class MemberWatchdog {
             throw new IOException("the Raft storage has made no progress for "
                     + CHECK_INTERVAL.multipliedBy(stalledCheckCount).toSeconds() + " s: " + current);
         }
-        boolean stalled = CHECK_INTERVAL.multipliedBy(stalledCheckCount).compareTo(member.getCommitTimeout()) >= 0;
+        boolean stalled = CHECK_INTERVAL.multipliedBy(stalledCheckCount).compareTo(member.getStallTimeout()) >= 0;
         member.getGate().setStalled(stalled);
         if (stalled
                 && division.getInfo().isLeader()
@@ -56,10 +57,24 @@ final class MemberWatchdog {
             LOGGER.warn("The Raft storage is stalled; stepping down: {}", current);
             RatisMember.stepDown(division);
         }
+        if (current != null) {
+            checkFlushLag(division, current);
+        }
         member.snapshotIfLogIsLarge();
         GatedRpc.fromDivision(division)
                 .getRunningAppenders()
                 .forEach(RewindingLogAppender::resetConnectionIfUnresponsive);
+    }
+
+    private void checkFlushLag(RaftServer.Division division, StallDetector.Progress current) {
+        long[] followerIndexes = division.getInfo().getFollowerMatchIndices();
+        if (followerIndexes == null) {
+            lagDetector = new FlushLagDetector();
+        } else if (lagDetector.recordCheck(
+                current.lastIndex(), division.getRaftLog().getFlushIndex(), followerIndexes)) {
+            LOGGER.warn("The Raft storage is slower than that of a majority; stepping down: {}", current);
+            member.handOverLeadership();
+        }
     }
 
     /** Reading needs a lock that a thread blocked on the disk may hold. */

@@ -60,6 +60,8 @@ final class RatisMember implements Closeable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisMember.class);
     private static final long REQUEST_TIMEOUT_SECONDS = 60;
+    /** A read waits for the barrier in flight and then its own, each of which can queue behind a flush. One is a margin. */
+    private static final int FLUSHES_PER_REQUEST = 5;
 
     private final RatisOptions options;
     private final MemberGenerations generations;
@@ -84,6 +86,7 @@ final class RatisMember implements Closeable {
     private final boolean bootstrapping;
 
     private volatile boolean damaged;
+    private volatile long latestCommitNanos;
 
     /** Starts the server, with a closed gate, on storage that has adopted the term of {@code poll}. */
     RatisMember(
@@ -207,10 +210,23 @@ final class RatisMember implements Closeable {
     }
 
     /** The election timeout follows the measured speed of the disks, and its upper bound covers two flushes of the log. */
-    Duration getCommitTimeout() {
+    Duration getStallTimeout() {
         return Duration.ofMillis(Math.max(
                 ReplicatedLog.MIN_COMMIT_TIMEOUT.toMillis(),
                 division.properties().maxRpcTimeoutMs()));
+    }
+
+    /** Follows the latest commit, because disks can slow down under a leader, where the election timeout does not rise. */
+    Duration getCommitTimeout() {
+        long stallNanos = getStallTimeout().toNanos();
+        return Duration.ofNanos(
+                Math.clamp(FLUSHES_PER_REQUEST * latestCommitNanos, stallNanos, FLUSHES_PER_REQUEST * stallNanos));
+    }
+
+    /** Steps down, and leaves the next election to the other members. */
+    void handOverLeadership() {
+        gate.suspendCandidacy(getStallTimeout());
+        stepDown(division);
     }
 
     /** A member that is being added is no voter until the joint configuration has ended. */
@@ -238,8 +254,7 @@ final class RatisMember implements Closeable {
 
     CompletableFuture<Void> removeMember(String name) {
         if (name.equals(options.name())) {
-            gate.suspendCandidacy(getCommitTimeout());
-            stepDown(division);
+            handOverLeadership();
             return CompletableFuture.failedFuture(new IOException(name + " steps down before its removal"));
         }
         return changeMembership(() -> removeVoter(name).thenCompose(_ -> recordRemoval(name)));
@@ -374,6 +389,7 @@ final class RatisMember implements Closeable {
     }
 
     private CompletableFuture<RaftClientReply> appendMessage(Message message) {
+        long startNanos = System.nanoTime();
         return submitRequest(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
                         .setClientId(clientId)
                         .setServerId(server.getId())
@@ -382,7 +398,11 @@ final class RatisMember implements Closeable {
                         .setType(RaftClientRequest.writeRequestType())
                         .setMessage(message)
                         .build()))
-                .thenApply(RatisMember::requireSuccess);
+                .thenApply(reply -> {
+                    requireSuccess(reply);
+                    latestCommitNanos = System.nanoTime() - startNanos;
+                    return reply;
+                });
     }
 
     private CompletableFuture<Void> changeVoters(UnaryOperator<List<RaftPeer>> change) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,26 @@ class StorageFailureTest {
             }
 
             group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void commitTimeoutCoversFourCommitsAsSlowAsTheLatest() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 1)) {
+            group.startGroup(1);
+            Duration commitDuration = Duration.ofSeconds(3);
+            CompletableFuture<Void> applyPermission = group.getStateMachine(0).blockCommands();
+            CompletableFuture<byte[]> acknowledgement = group.getLog(0).appendCommand(new byte[Long.BYTES]);
+
+            LoopbackGroup.sleepMillis(commitDuration.toMillis());
+            applyPermission.complete(null);
+            acknowledgement.join();
+
+            assertThat(group.getLog(0).getCommitTimeout()).isGreaterThan(commitDuration.multipliedBy(4));
+            LoopbackGroup.waitUntil("the timeout falls", () -> {
+                group.commitCommands(1);
+                return group.getLog(0).getCommitTimeout().compareTo(commitDuration.multipliedBy(4)) < 0;
+            });
         }
     }
 
