@@ -10,6 +10,8 @@ With that worker killed instead, repair and drain took 23 s.
 **Fix.** Every blocking call through `Peers` checks each 15 s whether the leader reports its target as down, and fails at the second such check in a row. That covers
 copies, input checks, label merges and verification alike, whose callers already handle an unreachable node.
 
+A second tester removed the hung worker between the two checks, which ended the leader's reports. A node that the catalog lacks, or lists at another address, now counts as down too.
+
 **Rejected.** Failing at once, or never calling such a node: a worker that only the leader cannot reach may hold the last replica, and its short calls must still work.
 
 **Cost.** A call of over 30 s to a worker that only the leader cannot reach now fails.

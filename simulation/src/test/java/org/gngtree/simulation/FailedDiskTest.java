@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
@@ -17,6 +18,8 @@ import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk of a worker fails while its process keeps sending heartbeats. Its replica must be recreated elsewhere. */
 class FailedDiskTest {
@@ -83,14 +86,22 @@ class FailedDiskTest {
     }
 
     /** The drain makes another worker read the chunk from the hung disk, before its worker counts as down. */
-    @Test
-    void copyFromADiskThatHangsContinuesAtAnotherSource() {
+    @ParameterizedTest(name = "source is removed: {0}")
+    @ValueSource(booleans = {false, true})
+    void copyFromADiskThatHangsContinuesAtAnotherSource(boolean isRemoved) {
         scripted.runScenario(() -> {
             importChunk();
             String drainedWorker = scripted.findFirstChunk().replicas().getLast();
             hangsInsteadOfFailing = true;
             failingMethods.add("readFully");
             scripted.client.runWithRetries("drain", api -> api.setDraining(drainedWorker, true, null));
+            if (isRemoved) {
+                while (scripted.client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
+                        .anyMatch(node -> node.name().equals(failedWorker) && node.alive())) {
+                    scripted.client.sleep(Duration.ofSeconds(1));
+                }
+                scripted.client.runWithRetries("remove", api -> api.removeNode(failedWorker, null));
+            }
             scripted.client.sleep(Duration.ofMinutes(5));
 
             Blob chunk = scripted.findFirstChunk();

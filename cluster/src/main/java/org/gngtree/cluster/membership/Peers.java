@@ -10,6 +10,7 @@ import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Member;
+import org.gngtree.cluster.config.NodeDescriptor;
 import org.gngtree.cluster.rpc.Rpc;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -43,8 +44,8 @@ public final class Peers {
             throw createRemovalError(node);
         }
         try {
-            R reply =
-                    rpc.callNode(member.descriptor(), method, request, () -> catalogClient.hasHeartbeatTimedOut(node));
+            NodeDescriptor descriptor = member.descriptor();
+            R reply = rpc.callNode(descriptor, method, request, () -> isDown(descriptor));
             failureNanoTimes.remove(node);
             return reply;
         } catch (ApiException error) {
@@ -65,6 +66,14 @@ public final class Peers {
             failureNanoTimes.remove(node);
             return reply;
         });
+    }
+
+    /** A node that was removed or has moved has no heartbeat timeout. */
+    private boolean isDown(NodeDescriptor node) {
+        Member member = catalogClient.getCatalog().members().get(node.name());
+        return member == null
+                || !member.descriptor().address().equals(node.address())
+                || catalogClient.hasHeartbeatTimedOut(node.name());
     }
 
     private static ApiException createRemovalError(String node) {

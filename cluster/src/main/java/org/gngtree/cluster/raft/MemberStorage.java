@@ -18,6 +18,7 @@ import org.apache.ratis.util.FileUtils;
 import org.gngtree.cluster.raft.MemberState.Integrity;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.io.DurableFiles;
+import org.gngtree.core.io.FileByteSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,9 +51,21 @@ final class MemberStorage {
      * @param allowLoss whether to drop damaged entries although no other member can supply them
      */
     static MemberStorage openStorage(RatisOptions options, boolean allowLoss) throws IOException {
+        return openStorage(options, allowLoss, FileByteSource::open);
+    }
+
+    /** Like the other overload; {@code opener} serves the search for unreadable sectors. */
+    static MemberStorage openStorage(RatisOptions options, boolean allowLoss, UnreadableFiles.Opener opener)
+            throws IOException {
         StorageLayout layout = StorageLayout.fromOptions(options);
         DurableFiles.createDirectories(layout.getLogDirectory());
         DurableFiles.createDirectories(layout.getSnapshotDirectory());
+        UnreadableFiles unreadableFiles = new UnreadableFiles(layout, opener);
+        if (allowLoss) {
+            unreadableFiles.replaceFiles();
+        } else {
+            unreadableFiles.checkFiles();
+        }
         StorageScan scan = StorageScan.scanFiles(layout);
         List<String> voters = listNames(scan.getConfiguration().getPeersList());
         List<AppliedRange> appliedRanges = AppliedHistory.readRanges(

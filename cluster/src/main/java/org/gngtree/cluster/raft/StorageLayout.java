@@ -83,4 +83,9 @@ record StorageLayout(Path groupDirectory) {
     Path getBackupDirectory() {
         return groupDirectory.resolveSibling("backup");
     }
+
+    /** Holds the originals of the {@link UnreadableFiles} that a forced recovery has replaced. */
+    Path getUnreadableDirectory() {
+        return groupDirectory.resolveSibling("unreadable");
+    }
 }

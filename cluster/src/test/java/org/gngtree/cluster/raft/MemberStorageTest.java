@@ -13,7 +13,10 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.assertj.core.api.InstanceOfAssertFactories;
+import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.DurableFiles;
+import org.gngtree.core.io.FileByteSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,50 @@ class MemberStorageTest {
 
         assertThatThrownBy(() -> MemberStorage.openStorage(group.createOptions(0), false))
                 .hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void unreadableSectorIsNamedAndOnlyAForcedRecoveryReplacesIt() throws IOException {
+        SegmentFile segment =
+                SegmentFile.readDirectory(layout.getLogDirectory()).getLast();
+        byte[] contents = Files.readAllBytes(segment.file());
+        long unreadablePosition = segment.validBytes().length - 1;
+        UnreadableFiles.Opener opener = file -> file.equals(segment.file())
+                ? createFailingSource(contents, unreadablePosition)
+                : FileByteSource.open(file);
+
+        assertThatThrownBy(() -> MemberStorage.openStorage(group.createOptions(0), false, opener))
+                .hasMessageContaining("cannot read " + segment.file());
+        assertThat(segment.file()).hasBinaryContent(contents);
+
+        MemberState state =
+                MemberStorage.openStorage(group.createOptions(0), true, opener).getState();
+        assertThat(state.integrity()).isEqualTo(MemberState.Integrity.DAMAGED);
+        assertThat(state.position().index()).isBetween(segment.getLastIndex() - 100, segment.getLastIndex() - 1);
+        assertThat(DurableFiles.listTree(layout.getUnreadableDirectory()))
+                .filteredOn(Files::isRegularFile)
+                .singleElement(InstanceOfAssertFactories.PATH)
+                .hasBinaryContent(contents);
+    }
+
+    private static ByteSource createFailingSource(byte[] contents, long unreadablePosition) {
+        return new ByteSource() {
+            @Override
+            public long getSize() {
+                return contents.length;
+            }
+
+            @Override
+            public void readFully(long position, ByteBuffer destination) throws IOException {
+                if (position <= unreadablePosition && unreadablePosition < position + destination.remaining()) {
+                    throw new IOException("Input/output error");
+                }
+                destination.put(contents, (int) position, destination.remaining());
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     /**

@@ -53,6 +53,30 @@ class RequestContextTest {
     }
 
     @Test
+    void pipelinedRequestDoesNotHideTheClose() throws IOException {
+        CompletableFuture<Boolean> isConnected = new CompletableFuture<>();
+        fixture.onCall = _ -> {
+            arrival.complete(RequestContext.getCurrent());
+            release.join();
+            isConnected.complete(RequestContext.getCurrent().isClientConnected().getAsBoolean());
+        };
+        try (Socket socket = new Socket(NodeAddress.LOOPBACK_HOST, fixture.getPort())) {
+            socket.getOutputStream()
+                    .write("DELETE /v1/datasets/d HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+            arrival.join();
+            socket.getOutputStream()
+                    .write(("POST /v1/datasets/d/query HTTP/1.1\r\nContent-Length: 10000\r\n\r\n" + " ".repeat(10_000))
+                            .getBytes(StandardCharsets.US_ASCII));
+            // With a linger time, the close returns once the peer has acknowledged it.
+            socket.setSoLinger(true, 30);
+        }
+        release.complete(null);
+
+        assertThat(isConnected.join()).isFalse();
+    }
+
+    @Test
     void checkOfTheConnectionDoesNotMistakeAnIgnoredBodyForTheNextRequest() throws IOException {
         fixture.onCall = _ -> {
             arrival.complete(RequestContext.getCurrent());
