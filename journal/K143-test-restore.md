@@ -28,10 +28,15 @@ log, which was the original's. That coordinator joined the copy's group, and the
 file or from a poll, which passes the check above. Ratis needs an address for each voter, so any other one gets the member's own, where its messages are refused.
 Two voters whose files omit each other therefore exchange no Raft messages.
 
+**Third fix.** A running node keeps the addresses of its start. If the copy used a retired coordinator's machine, the original's nodes called it, had their keys refused as
+replaced, and exited. The hello now states the name and generation that the caller expects. Any other receiver admits only a caller that its own file lists, and checks this before the key.
+A node that was replaced at its old address thus refuses a member that its file omits, until the file is current. A copy that has the retired node's name,
+generation and address cannot be told from that node.
+
 **Limit.** A copy whose `cluster.json` lists an address of the original is configured to join it. Its files and messages equal those of a documented replacement.
 
 **Cost.** One optional field in the hello. Two nodes whose files omit each other connect only once the receiver's catalog lists the caller, and a refusal is retried after 5 s.
 Without TLS, a replaced worker that reaches only a leader which its file lacks is refused instead of being told to exit.
 
-**Tests.** `RestoredCopyIT`, with raised and with unchanged generations, three cases of `PeerAdmissionTest`, and
+**Tests.** `RestoredCopyIT`, with raised and with unchanged generations, three cases of `PeerAdmissionTest`, `TransportSecurityTest.onlyTheConfiguredNodeEndsACallerAsReplaced`, and
 `MembershipTest.voterThatOptionsOmitGetsNoEntryUntilItHasPolled`.

@@ -100,12 +100,15 @@ public final class NodeServer {
         var scheduler = new SystemScheduler();
         MutualTls tls = security == null ? null : MutualTls.create(security.credentials());
         var transport = new NettyTransport(TransportOptions.createDefault(
-                configuration.clusterId(),
-                node.getTransportAddress(),
-                node.getBindHost(),
-                configuration.nodes().stream()
-                        .collect(Collectors.toMap(NodeConfiguration::getTransportAddress, NodeConfiguration::name)),
-                tls));
+                        configuration.clusterId(),
+                        node.getTransportAddress(),
+                        node.getBindHost(),
+                        configuration.nodes().stream()
+                                .collect(Collectors.toMap(
+                                        NodeConfiguration::getTransportAddress, NodeConfiguration::name)),
+                        tls)
+                .withGenerations(configuration.nodes().stream()
+                        .collect(Collectors.toMap(NodeConfiguration::name, NodeConfiguration::resolveGeneration))));
         String endpoint = configuration.getEndpoint(node);
         var clusterNode = new ClusterNode(
                 new NodeDescriptor(

@@ -120,6 +120,32 @@ class TransportSecurityTest {
         assertThat(requestCount).hasValue(1);
     }
 
+    /** The worker started while coordinator-0 had the receiver's address. The receiver knows a replacement of that worker. */
+    @ParameterizedTest(name = "the receiver belongs to a restored copy: {0}")
+    @ValueSource(booleans = {false, true})
+    void onlyTheConfiguredNodeEndsACallerAsReplaced(boolean isCopy) throws IOException {
+        MutualTls receiverTls = MutualTls.create(readCredentials("coordinator-0"));
+        replaceWorker(receiverTls);
+        String receiver = findFreeAddress();
+        startNode(TransportOptions.createDefault(
+                        CLUSTER_ID, receiver, NodeAddress.LOOPBACK_HOST, Map.of(receiver, "coordinator-0"), receiverTls)
+                .withGenerations(Map.of("coordinator-0", isCopy ? 1L : 0L)));
+        transports.getLast().setRegistrationCheck((_, _) -> true);
+        String caller = findFreeAddress();
+        startNode(TransportOptions.createDefault(
+                CLUSTER_ID,
+                caller,
+                NodeAddress.LOOPBACK_HOST,
+                Map.of(receiver, "coordinator-0", caller, "worker-0"),
+                MutualTls.create(own)));
+
+        assertThatThrownBy(callFromLastNode(receiver, new byte[1])::join)
+                .hasMessageContaining(isCopy ? "restored copy" : "has been replaced");
+
+        assertThat(transports.getLast().getReplacementNotice().isDone()).isEqualTo(!isCopy);
+        assertThat(requestCount).hasValue(0);
+    }
+
     /** The coordinator's configuration lists no worker-1, as after its removal. */
     @Test
     @ExpectedToFail("K31: the key of a removed node stays valid until all certificates are rotated")
@@ -208,18 +234,24 @@ class TransportSecurityTest {
         return new ConfigurationDirectory(path).readCredentials("worker-0");
     }
 
-    private String startNode(@Nullable MutualTls tls) throws IOException {
-        String address;
+    private static String findFreeAddress() throws IOException {
         try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeAddress.LOOPBACK_HOST))) {
-            address = NodeAddress.LOOPBACK_HOST + ":" + socket.getLocalPort();
+            return NodeAddress.LOOPBACK_HOST + ":" + socket.getLocalPort();
         }
-        var transport = new NettyTransport(new TransportOptions(
-                CLUSTER_ID, address, NodeAddress.LOOPBACK_HOST, Map.of(), tls, Duration.ofSeconds(30), 1));
+    }
+
+    private String startNode(@Nullable MutualTls tls) throws IOException {
+        return startNode(new TransportOptions(
+                CLUSTER_ID, findFreeAddress(), NodeAddress.LOOPBACK_HOST, Map.of(), tls, Duration.ofSeconds(30), 1));
+    }
+
+    private String startNode(TransportOptions options) throws IOException {
+        var transport = new NettyTransport(options);
         transports.add(transport);
         transport.startListening((_, request) -> {
             requestCount.incrementAndGet();
             return CompletableFuture.completedFuture(request);
         });
-        return address;
+        return options.address();
     }
 }

@@ -142,6 +142,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (closeCause != null || (awaitingHello && frame.type() != Frame.Type.HELLO)) {
             return;
         }
+        // The refusal of a key ends the peer's process, so it must not reach a node of another copy of the cluster.
+        if (frame.type() == Frame.Type.HELLO && !admitPeer(frame)) {
+            return;
+        }
         Optional<String> keyRefusal = owner.getAdmission().checkKey(peerKeyOwner);
         if (keyRefusal.isPresent()) {
             refuseKey(keyRefusal.get());
@@ -226,20 +230,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** After a refusal the peer closes the connection, because a close from this side could discard the reason. */
-    private void receiveHello(Frame hello) {
+    private boolean admitPeer(Frame hello) {
         PeerAdmission admission = owner.getAdmission();
-        boolean hasAddress = hello.payload().length > 0;
-        Optional<String> refusal = admission.checkPeer(hello.name(), hasAddress ? hello.getText() : peerAddress);
+        Optional<String> refusal =
+                admission.checkPeer(hello.name(), hello.payload().length > 0 ? hello.getText() : peerAddress);
         if (refusal.isPresent()) {
             admission.logRefusal("refusing a connection: " + refusal.get());
             sendFrame(Frame.createText(Frame.Type.REFUSAL, 0, "", refusal.get()));
-            return;
         }
+        return refusal.isEmpty();
+    }
+
+    private void receiveHello(Frame hello) {
         if (awaitingHello) {
             awaitingHello = false;
-            sendFrame(Frame.createText(Frame.Type.HELLO, 0, admission.getIdentity(), ""));
+            sendFrame(Frame.createText(Frame.Type.HELLO, 0, owner.getAdmission().getIdentity(), ""));
         }
-        if (hasAddress) {
+        if (hello.payload().length > 0) {
             peerAddress = hello.getText();
             owner.addConnection(peerAddress, this);
         }

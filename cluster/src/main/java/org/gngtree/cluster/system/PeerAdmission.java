@@ -25,13 +25,13 @@ import org.slf4j.LoggerFactory;
 final class PeerAdmission {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerAdmission.class);
 
-    /** The field by which a caller states that its configuration lacks the address to which it has connected. */
-    private static final String UNLISTED_RECEIVER = ", unlisted receiver";
+    /** The receiver that a caller states if its configuration lacks the address to which it has connected. */
+    private static final String UNLISTED_RECEIVER = "unlisted";
 
     /** A later release may only append fields. Releases before 0.3.0 all send "protocol 1", and no name. */
     private static final Pattern IDENTITY = Pattern.compile(
             "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?"
-                    + "(?<unlisted>" + UNLISTED_RECEIVER + ")?");
+                    + "(?:, receiver (?<receiver>[\\w/-]+))?");
 
     private static final String UNNUMBERED_RELEASE = "0.2.0 or older";
     private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
@@ -58,9 +58,9 @@ final class PeerAdmission {
 
     /** Like {@link #getIdentity()}, for a connection that this node opens to {@code address}. */
     String getIdentity(String address) {
-        Map<String, String> names = options.nodeNamesByAddress();
-        boolean isUnlisted = names.containsKey(options.address()) && !names.containsKey(address);
-        return getIdentity() + (isUnlisted ? UNLISTED_RECEIVER : "");
+        return options.nodeNamesByAddress().containsKey(options.address())
+                ? getIdentity() + ", receiver " + describeConfiguredNode(address)
+                : getIdentity();
     }
 
     void setRegistrationCheck(BiPredicate<String, String> check) {
@@ -77,7 +77,10 @@ final class PeerAdmission {
                     .formatted(address, identity, ownName, options.clusterId()));
         }
         String statedName = fields.group("node");
-        if (fields.group("unlisted") != null && statedName != null && !isKnownNode(statedName, address)) {
+        String expectedReceiver = fields.group("receiver");
+        if (expectedReceiver != null
+                && statedName != null
+                && !isCallerAdmitted(statedName, address, expectedReceiver)) {
             return Optional.of(("%s at %s and %s at %s are not in each other's cluster.json, so one of them may belong"
                             + " to a restored copy of the cluster; otherwise, copy the current configuration to both")
                     .formatted(statedName, address, ownName, options.address()));
@@ -93,8 +96,22 @@ final class PeerAdmission {
                 .formatted(name, address, release, ownName, Release.NUMBER));
     }
 
-    private boolean isKnownNode(String name, String address) {
-        return name.equals(options.nodeNamesByAddress().get(address)) || isRegistered.test(name, address);
+    /**
+     * A caller that expects another node at this address has an outdated configuration. The catalog does not admit it, because
+     * that of a copy lists the nodes of the original.
+     */
+    private boolean isCallerAdmitted(String name, String address, String expectedReceiver) {
+        return name.equals(options.nodeNamesByAddress().get(address))
+                || (expectedReceiver.equals(UNLISTED_RECEIVER)
+                        ? isRegistered.test(name, address)
+                        : expectedReceiver.equals(describeConfiguredNode(options.address())));
+    }
+
+    private String describeConfiguredNode(String address) {
+        String name = options.nodeNamesByAddress().get(address);
+        return name == null
+                ? UNLISTED_RECEIVER
+                : name + "/" + options.generationsByName().getOrDefault(name, 0L);
     }
 
     /** Returns the reason to refuse the key of {@code owner}, which is null without TLS. */
