@@ -77,7 +77,8 @@ record CsvLayout(
                                 + " suggests several; pass --decimal-comma=false, or remove the comma from the header");
             }
         } else {
-            for (int index = 0; index < firstRow.size(); index++) {
+            int columnCount = countColumns(csvSample, dataIndex, options);
+            for (int index = 0; index < columnCount; index++) {
                 names.add(isMargin(sample.subList(dataIndex, sample.size()), index) ? "" : String.valueOf(index + 1));
             }
         }
@@ -105,6 +106,9 @@ record CsvLayout(
                         < firstRow.stream().filter(DecimalNumbers::isValue).count()) {
             SeparatorCheck.checkRows(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
+        }
+        if (headerIndex >= 0) {
+            SkippedLineCheck.checkUnits(location, csvSample, headerIndex + 1, firstRowIndex, columns.vectorIndexes());
         }
         HeaderLevels.checkRepeatedNames(location, csvSample, headerIndex, names, columns.vectorIndexes());
         NumericHeaderCheck.checkRowBelowNames(location, names, rows, columns.vectorIndexes());
@@ -199,6 +203,18 @@ record CsvLayout(
                             + " pass --ignore-column " + (index + 1)
                             + " or, if it is a coordinate, list it in --vector-column");
         }
+    }
+
+    /** Without a header, an empty last field of the first row is a column only if it is the label or ignored. */
+    private static int countColumns(CsvSample sample, int rowIndex, ReadOptions options) {
+        int columnCount = sample.records().get(rowIndex).size();
+        for (int number = columnCount + 1; number <= sample.writtenFieldCounts().get(rowIndex); number++) {
+            String name = String.valueOf(number);
+            if (sample.separator() != ' ' && (name.equals(options.labelColumn()) || options.ignoredColumns().contains(name))) {
+                columnCount = number;
+            }
+        }
+        return columnCount;
     }
 
     /** Returns whether all columns up to {@code index} are empty, as they are left of a table that is not in A1. */

@@ -21,6 +21,7 @@ import org.gngtree.formats.storage.InputFile;
  * @param hasDoubledLineEnds whether the first line ends with CR CR LF, as Python's {@code csv} writes it in text mode on
  *     Windows, so that an empty line follows each record
  * @param lineNumbers the first line of each record. Unlike its index, it does not depend on the separator
+ * @param writtenFieldCounts the number of fields of each record, including the trailing empty ones
  * @param spacedRecords the indexes of the records in which a space follows a separator
  * @param quotedRecords the indexes of the records with a field in quotes
  * @param hasInvalidQuotes whether a quoting error, or the end of the sampled bytes within quotes, ended the sample
@@ -31,6 +32,7 @@ record CsvSample(
         boolean hasDoubledLineEnds,
         List<List<String>> records,
         List<Long> lineNumbers,
+        List<Integer> writtenFieldCounts,
         BitSet spacedRecords,
         BitSet quotedRecords,
         boolean hasInvalidQuotes,
@@ -38,6 +40,7 @@ record CsvSample(
     private static final List<Character> SEPARATORS = List.of('\t', ';', ',', '|', ' ');
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[\t;,|\"]");
     private static final Pattern DOUBLED_LINE_END = Pattern.compile("[^\r\n]*+\r\r\n");
+    private static final Pattern COUNT_NAME = Pattern.compile("(?i)# of ");
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final int SAMPLE_RECORD_COUNT = 100;
     private static final int GROWTH_FACTOR = 8;
@@ -120,8 +123,14 @@ record CsvSample(
         return lineNumbers.get(secondIndex) - lineNumbers.get(firstIndex) > recordLineCount;
     }
 
+    /** A record that starts with a name such as {@code # of items} is no comment. */
     boolean isComment(int index) {
-        return CsvRecords.isComment(records.get(index), separator);
+        List<String> fields = records.get(index);
+        boolean startsWithName = fields.size() > 1
+                && COUNT_NAME.matcher(fields.getFirst()).lookingAt()
+                && !resemblesSentence(index)
+                && !hasValue(fields);
+        return CsvRecords.isComment(fields, separator) && !startsWithName;
     }
 
     /** Returns the names in a header without rows, whose separator no number reveals. */
@@ -172,15 +181,25 @@ record CsvSample(
         return separator != ' ' && hasField(DecimalNumbers::isList);
     }
 
-    /** Returns the line number of the first row if it has several fields and a preceding record has a name for each, or else 0. */
+    /** Returns the line number of the first row if it has several fields and a preceding record has a name for each, or else 0. A header without rows has no end. */
     private long findHeaderEnd() {
         int index = findRecord(CsvSample::hasValue);
+        if (index == 1 && records.size() == 1 && isWholeFile && areNumberedNames(records.getFirst())) {
+            return Long.MAX_VALUE;
+        }
         if (index == 0 || index == records.size()) {
             return 0;
         }
         int fieldCount = records.get(index).size();
         boolean hasHeader = records.subList(0, index).stream().anyMatch(fields -> fields.size() >= fieldCount);
         return fieldCount > 1 && hasHeader ? lineNumbers.get(index) : 0;
+    }
+
+    /** Returns whether several {@code fields} have at most one number each, unlike the parts of {@code a,b 1.5 2.5}. */
+    private static boolean areNumberedNames(List<String> fields) {
+        return fields.size() > 1
+                && fields.stream()
+                        .allMatch(field -> Stream.of(field.split(" +", -1)).filter(DecimalNumbers::isValue).count() < 2);
     }
 
     private long computeScore(long firstLineNumber) {
@@ -210,6 +229,7 @@ record CsvSample(
                 .lookingAt();
         List<List<String>> sample = new ArrayList<>();
         List<Long> lineNumbers = new ArrayList<>();
+        List<Integer> writtenFieldCounts = new ArrayList<>();
         BitSet spacedRecords = new BitSet();
         BitSet quotedRecords = new BitSet();
         try (CsvRecords records = new CsvRecords(new ByteArrayInputStream(prefix), separator, options)) {
@@ -219,13 +239,14 @@ record CsvSample(
                             separator,
                             hasDoubledLineEnds,
                             sample,
-                            lineNumbers,
+                            lineNumbers, writtenFieldCounts,
                             spacedRecords,
                             quotedRecords,
                             /* hasInvalidQuotes= */ false,
                             /* isWholeFile= */ false);
                 }
                 lineNumbers.add(records.getLineNumber());
+                writtenFieldCounts.add(records.getWrittenFields().size());
                 spacedRecords.set(sample.size(), fields.stream().skip(1).anyMatch(field -> field.startsWith(" ")));
                 quotedRecords.set(sample.size(), records.hasQuotedField());
                 sample.add(fields.stream().map(CsvRecords::stripField).toList());
@@ -236,7 +257,7 @@ record CsvSample(
                     separator,
                     hasDoubledLineEnds,
                     sample,
-                    lineNumbers,
+                    lineNumbers, writtenFieldCounts,
                     spacedRecords,
                     quotedRecords,
                     /* hasInvalidQuotes= */ true,
@@ -247,12 +268,13 @@ record CsvSample(
             // The prefix may end within this record.
             sample.removeLast();
             lineNumbers.removeLast();
+            writtenFieldCounts.removeLast();
         }
         return new CsvSample(
                 separator,
                 hasDoubledLineEnds,
                 sample,
-                lineNumbers,
+                lineNumbers, writtenFieldCounts,
                 spacedRecords,
                 quotedRecords,
                 /* hasInvalidQuotes= */ false,

@@ -3,7 +3,10 @@ package org.gngtree.formats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class SkippedLineCheck {
     /** A measurement below the detection limit. Among other names, {@code ND} is one too, so these are no placeholders. */
     private static final Pattern NOT_DETECTED = Pattern.compile("(?i)n\\.[ad]\\.?|(?-i:ND)|bdl|< ?(lo[dq]|0[.,]\\d+)");
+
+    private static final Pattern DIGITS = Pattern.compile("\\d+");
 
     private final String location;
     private final CsvLayout layout;
@@ -30,6 +35,40 @@ final class SkippedLineCheck {
         this.records = records;
         columnCount = layout.columnNames().size();
         canHaveNullRows = !layout.columnNames().getFirst().isEmpty();
+    }
+
+    /**
+     * Checks the records from {@code startIndex} to the first row, at {@code rowIndex}. Unknown words in the vector's columns
+     * are no units if another field differs from that of a row only in its digits, as labels and dates do.
+     */
+    static void checkUnits(String location, CsvSample sample, int startIndex, int rowIndex, int[] vectorIndexes)
+            throws InvalidVectorFileException {
+        Set<Integer> vectorColumns = Arrays.stream(vectorIndexes).boxed().collect(Collectors.toSet());
+        List<List<String>> rows = sample.records().subList(rowIndex, sample.records().size());
+        for (int index = startIndex; index < rowIndex; index++) {
+            List<String> fields = sample.records().get(index);
+            List<String> coordinates = IntStream.range(0, fields.size()).filter(vectorColumns::contains).mapToObj(fields::get).toList();
+            if (!sample.isComment(index)
+                    && !CsvHeader.hasUnit(coordinates)
+                    && coordinates.stream().anyMatch(SkippedLineCheck::isText)
+                    && IntStream.range(0, fields.size())
+                            .anyMatch(column -> !vectorColumns.contains(column) && resemblesRows(fields.get(column), rows, column))) {
+                throw new InvalidVectorFileException(
+                        location,
+                        0,
+                        "(line " + sample.lineNumbers().get(index)
+                                + ") has no number in the columns of the vector, but otherwise resembles the rows; every value must be a finite number. If the line holds units, remove it");
+            }
+        }
+    }
+
+    private static boolean resemblesRows(String field, List<List<String>> rows, int column) {
+        String form = maskDigits(field);
+        return isText(field) && rows.stream().anyMatch(row -> column < row.size() && maskDigits(row.get(column)).equals(form));
+    }
+
+    private static String maskDigits(String field) {
+        return DIGITS.matcher(field).replaceAll("0");
     }
 
     /** Checks the current record, which precedes the first one with a number. Headers and units have text in the vector's columns. */
@@ -84,8 +123,11 @@ final class SkippedLineCheck {
         return Arrays.stream(layout.columns().vectorIndexes())
                 .filter(index -> index < fields.size())
                 .mapToObj(index -> CsvRecords.stripField(fields.get(index)))
-                .anyMatch(field -> !DecimalNumbers.isPlaceholder(field)
-                        && !NOT_DETECTED.matcher(field).matches());
+                .anyMatch(SkippedLineCheck::isText);
+    }
+
+    private static boolean isText(String field) {
+        return !DecimalNumbers.isPlaceholder(field) && !NOT_DETECTED.matcher(field).matches();
     }
 
     private InvalidVectorFileException createError(long rowNumber, long lineNumber, String problem) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delimited text as data frames, R, spreadsheets and instruments write it is read with its names, or refused with the cause. */
@@ -58,6 +59,13 @@ class WriterFormsTest {
                 Arguments.of("x,y\ncm-1,mm2\n1.5,2.5\n3.5,4.5\n", "x,y"),
                 Arguments.of("Operator,Smith\na,b,c,,d\n1.5,2.5,3.5,,4.5\n", "a,b,c,d"),
                 Arguments.of("Operator,Smith\n\nw,,h,\nmean,std,mean,std\n" + ROW, JOINED_NAMES),
+                Arguments.of("Operator,Smith\n\n# of items,x\n1.5,2.5\n3.5,4.5\n", "of items,x"),
+                Arguments.of("# of items,x\ncount,mm\n1.5,2.5\n3.5,4.5\n", "of items,x"),
+                Arguments.of("x,y\n# of the run, raw\n1.5,2.5\n3.5,4.5\n", "x,y"),
+                Arguments.of("# of rows,2\nx,y\n1.5,2.5\n3.5,4.5\n", "x,y"),
+                Arguments.of("name,x,y\nunit,furlong,furlong\nunit 1,1.5,2.5\nunit 2,3.5,4.5\n", "x,y"),
+                Arguments.of("name,x,y\n-,furlong,furlong\np,1.5,2.5\n-,3.5,4.5\n", "x,y"),
+                Arguments.of("name,x,y\ns,mm,kg\nr,1.5,2.5\ns,3.5,4.5\n", "x,y"),
                 Arguments.of("ND,x\nmm,kg\n1.5,2.5\n3.5,4.5\n", "ND,x"),
                 Arguments.of("Nd,Na\n1.5,2.5\n3.5,4.5\n", "Nd,Na"));
     }
@@ -92,7 +100,12 @@ class WriterFormsTest {
                 Arguments.of("name,x,y\np,1'234.5,2'345.5\nq,999.5,12.5\n", "thousands separators"),
                 Arguments.of("name,x,y\np,<LOD,n.d.\nq,1.5,2.5\n", "has no value"),
                 Arguments.of("name,x,y\np,<0.01,ND\nq,1.5,2.5\n", "has no value"),
+                Arguments.of("name,x,y\nS9,failed,failed\nS10,1.5,2.5\n", "(line 2) has no number"),
+                Arguments.of("x,y,name\nerror,,p\n1.5,2.5,q\n3.5,4.5,p\n", "(line 2) has no number"),
+                Arguments.of(",x,y\n,mm,mm\n2024-01-01,off,off\n2024-01-02,1.5,2.5\n", "(line 3) has no number"),
                 // A title above names, or names above units
+                Arguments.of("Glass,Oslo\n# of items,x\n1.5,2.5\n", "two lines"),
+                Arguments.of("# of items,x\nAnzahl,Breite\n1.5,2.5\n", "two lines"),
                 Arguments.of("Glass,Oslo\nmin,max\n1.5,2.5\n", "two lines"),
                 Arguments.of("Glass,Oslo\n\nA,B\n1.5,2.5\n", "two lines"),
                 // No blank line separates these two headers.
@@ -129,6 +142,42 @@ class WriterFormsTest {
     @ExpectedToFail("K97: a title above names that resemble units has the form of names above units")
     void findsNamesThatResembleUnitsBelowATitle() throws IOException {
         assertThat(openText("Glass,Oslo\nm,s\n1.5,2.5\n").getColumnNames()).containsExactly("m", "s");
+    }
+
+    @Test
+    @ExpectedToFail("K97: a title above a name that starts with # has the form of names above a comment")
+    void findsNameThatStartsWithACommentMarkBelowATitle() throws IOException {
+        assertThat(openText("Glass,Oslo\n# items,x\n1.5,2.5\n").getColumnNames())
+                .containsExactly("items", "x");
+    }
+
+    @Test
+    @ExpectedToFail("K7: a first row of unknown words without a telling label has the form of units")
+    void refusesFirstRowOfUnknownWords() {
+        assertThatThrownBy(() -> SampleRows.readValues(openText("x,y\noffline,offline\n1.5,2.5\n")))
+                .isInstanceOf(InvalidVectorFileException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PC 1,PC 2\n", "PM 2.5;PM 10\n", "PC 1\tPC 2"})
+    void reportsThatAHeaderHasNoRows(String text) {
+        assertThatThrownBy(() -> openText(text)).hasMessageContaining("has no rows");
+    }
+
+    @Test
+    void readsSingleRowWhoseLabelHasASeparator() throws IOException {
+        assertThat(SampleRows.readValues(writeFile("p,q 1.5 2.5\n"), SampleRows.selectLabels("1")))
+                .containsExactly(1.5f, 2.5f);
+    }
+
+    @Test
+    void emptyLastFieldOfAHeaderlessFileCanBeTheLabel() throws IOException {
+        ReadOptions options = SampleRows.selectLabels("3");
+
+        assertThat(SampleRows.readValues(writeFile("1.5\t2.5\t\n3.5\t4.5\tp\n"), options))
+                .containsExactly(1.5f, 2.5f, 3.5f, 4.5f);
+        assertThatThrownBy(() -> SampleRows.readValues(writeFile("1.5\t7\n3.5\t4.5\t8\n"), options))
+                .hasMessageContaining("has no column '3'");
     }
 
     /** A column with the name {@code name} holds the labels. */
