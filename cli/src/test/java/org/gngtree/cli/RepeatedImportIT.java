@@ -395,6 +395,21 @@ class RepeatedImportIT extends ImportFixture {
         importNewFiles().assertFailure("2.csv", "--id 1");
     }
 
+    /** Files of small integers share every tenth row by chance, in one of many pairs. */
+    @Test
+    void fileThatSharesOnlyTheFirstSamplesIsAppended() throws IOException {
+        writeFile("1.csv", formatRows(0, 301));
+        assertRowCount(importNewFiles(), 301);
+        writeFile(
+                "2.csv",
+                IntStream.range(0, 301)
+                        .map(row -> row % 10 == 0 ? 300 - row : 1000 + row)
+                        .mapToObj(row -> formatRows(row, row + 1))
+                        .collect(Collectors.joining()));
+
+        assertRowCount(importNewFiles(), 602);
+    }
+
     @Test
     void filesWithFewDistinctRowsAreAppended() throws IOException {
         Random random = new Random(1);

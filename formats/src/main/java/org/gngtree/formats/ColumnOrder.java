@@ -27,6 +27,7 @@ public enum ColumnOrder {
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{N}]*");
     private static final Pattern CAMEL_CASE_BOUNDARY = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{L})");
+    private static final Pattern NUMBER_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{N})");
 
     public static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
         List<String> keys = createKeys(names);
@@ -66,12 +67,13 @@ public enum ColumnOrder {
                         .allMatch(index -> (keys.get(index) + ".").startsWith(axisKeys.get(index) + "."));
     }
 
-    /** Compares the words as written, with camel case split, and concatenated; each also without the words of only one list, such as units. */
+    /** Compares the words as written, with camel case split, concatenated, and joined to their numbers; each also without the words of only one list, such as units. */
     private static boolean hasDisplacedName(List<String> names, List<String> axisNames) {
         List<UnaryOperator<String>> normalizers = List.of(
                 UnaryOperator.identity(),
                 name -> CAMEL_CASE_BOUNDARY.matcher(name).replaceAll(" "),
-                name -> WORD_SEPARATOR.matcher(name).replaceAll(""));
+                name -> WORD_SEPARATOR.matcher(name).replaceAll(""),
+                name -> NUMBER_SEPARATOR.matcher(name).replaceAll(""));
         return normalizers.stream().anyMatch(normalizer -> {
             List<Set<String>> words =
                     names.stream().map(normalizer).map(ColumnOrder::splitWords).toList();

@@ -108,6 +108,7 @@ record CsvLayout(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         }
         if (headerIndex >= 0) {
+            SkippedLineCheck.checkHeader(location, headerNames, columns.vectorIndexes(), options);
             SkippedLineCheck.checkUnits(location, csvSample, headerIndex + 1, firstRowIndex, columns.vectorIndexes());
         }
         HeaderLevels.checkRepeatedNames(location, csvSample, headerIndex, names, columns.vectorIndexes());

@@ -104,7 +104,7 @@ record HeaderLevels(List<String> names, int lastIndex) {
                                 .collect(Collectors.joining(".")))
                 .toList();
         return CsvHeader.hasDistinctNames(names)
-                ? renameSelectedColumns(names, firstLevel, options).map(renamed -> new HeaderLevels(renamed, lastIndex))
+                ? renameSelectedColumns(names, firstLevel, indexNames.isEmpty() ? levels.getLast() : List.of(), options).map(renamed -> new HeaderLevels(renamed, lastIndex))
                 : Optional.empty();
     }
 
@@ -129,7 +129,8 @@ record HeaderLevels(List<String> names, int lastIndex) {
             List<String> line = sample.getNames(index);
             boolean isFreeText = sample.isComment(index)
                     || (index < headerIndex && !line.getFirst().isEmpty());
-            boolean isLevel = line.size() == names.size() && !CsvHeader.hasDistinctNames(line);
+            // A record omits the empty fields of its last merged cell.
+            boolean isLevel = (line.size() == names.size() || line.contains("")) && !CsvHeader.hasDistinctNames(line);
             if (index == headerIndex || (isFreeText && !isLevel)) {
                 continue;
             }
@@ -202,11 +203,11 @@ record HeaderLevels(List<String> names, int lastIndex) {
     }
 
     /**
-     * Lets the options select a column by its first level, or by its number as in a file without a header. Returns nothing
+     * Lets the options select a column by its first or last level, or by its number as in a file without a header. Returns nothing
      * if they have another name.
      */
     private static Optional<List<String>> renameSelectedColumns(
-            List<String> names, List<String> firstLevel, ReadOptions options) {
+            List<String> names, List<String> firstLevel, List<String> lastLevel, ReadOptions options) {
         List<String> namedColumns = options.listNamedColumns();
         List<String> renamed = new ArrayList<>(names);
         for (int index = 0; index < names.size(); index++) {
@@ -214,6 +215,8 @@ record HeaderLevels(List<String> names, int lastIndex) {
                 renamed.set(index, String.valueOf(index + 1));
             } else if (ColumnSelection.indexOfName(namedColumns, firstLevel.get(index)) >= 0) {
                 renamed.set(index, firstLevel.get(index));
+            } else if (ColumnSelection.indexOfName(namedColumns, getField(lastLevel, index)) >= 0) {
+                renamed.set(index, getField(lastLevel, index));
             }
         }
         return containsNames(renamed, namedColumns) ? Optional.of(List.copyOf(renamed)) : Optional.empty();

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * row would change the ids of all later ones. See journal/K47-rows-without-coordinates.md.
  */
 final class SkippedLineCheck {
-    /** A measurement below the detection limit. Among other names, {@code ND} is one too, so these are no placeholders. */
-    private static final Pattern NOT_DETECTED = Pattern.compile("(?i)n\\.[ad]\\.?|(?-i:ND)|bdl|< ?(lo[dq]|0[.,]\\d+)");
+    /** A measurement that is censored, as below the detection limit, or flagged. Among other names, {@code ND} is one too, so these are no placeholders. */
+    private static final Pattern NOT_DETECTED = Pattern.compile("(?i)n\\.[ad]\\.?|(?-i:ND|nd)|bdl|[<>\u2264\u2265]=? ?(lo[dq]|m?dl|[\\d.,]+(e[-+]?\\d+)?)|[-+]?[\\d.,]+\\*+");
 
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
@@ -37,6 +37,22 @@ final class SkippedLineCheck {
         canHaveNullRows = !layout.columnNames().getFirst().isEmpty();
     }
 
+    /** Names such as {@code <2,<63} have the form of censored values, so an option or the dataset must confirm them. */
+    static void checkHeader(String location, List<String> names, int[] vectorIndexes, ReadOptions options)
+            throws InvalidVectorFileException {
+        List<String> coordinates = getCoordinates(names, vectorIndexes);
+        if (options.hasHeader() == null
+                && options.listNamedColumns().isEmpty()
+                && coordinates.stream().anyMatch(NOT_DETECTED.asMatchPredicate())
+                && coordinates.stream().noneMatch(SkippedLineCheck::isText)
+                && !options.columnOrder().containsAll(coordinates)) {
+            throw new InvalidVectorFileException(
+                    location,
+                    0,
+                    "has no value in the columns of the vector; every value must be a finite number. If the line is a header, pass --header=true");
+        }
+    }
+
     /**
      * Checks the records from {@code startIndex} to the first row, at {@code rowIndex}. Unknown words in the vector's columns
      * are no units if another field differs from that of a row only in its digits, as labels and dates do.
@@ -47,7 +63,7 @@ final class SkippedLineCheck {
         List<List<String>> rows = sample.records().subList(rowIndex, sample.records().size());
         for (int index = startIndex; index < rowIndex; index++) {
             List<String> fields = sample.records().get(index);
-            List<String> coordinates = IntStream.range(0, fields.size()).filter(vectorColumns::contains).mapToObj(fields::get).toList();
+            List<String> coordinates = getCoordinates(fields, vectorIndexes);
             if (!sample.isComment(index)
                     && !CsvHeader.hasUnit(coordinates)
                     && coordinates.stream().anyMatch(SkippedLineCheck::isText)
@@ -78,7 +94,11 @@ final class SkippedLineCheck {
         boolean canBeRow =
                 layout.hasHeader() ? recordIndex >= layout.headerIndex() && (hasAllFields || !isComment) : hasAllFields;
         boolean endsLevels = layout.hasHeaderLevels() && recordIndex == layout.headerIndex();
-        if (canBeRow && !endsLevels && !hasVectorText(fields) && !isDimensionlessUnits(fields)) {
+        List<String> coordinates = getCoordinates(fields, layout.columns().vectorIndexes());
+        boolean hasText = recordIndex == layout.headerIndex()
+                ? !coordinates.stream().allMatch(DecimalNumbers::isPlaceholder)
+                : coordinates.stream().anyMatch(SkippedLineCheck::isText);
+        if (canBeRow && !endsLevels && !hasText && !isDimensionlessUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),
@@ -119,11 +139,11 @@ final class SkippedLineCheck {
                 && fields.stream().map(CsvRecords::stripField).allMatch(field -> field.isEmpty() || field.equals("-"));
     }
 
-    private boolean hasVectorText(List<String> fields) {
-        return Arrays.stream(layout.columns().vectorIndexes())
+    private static List<String> getCoordinates(List<String> fields, int[] vectorIndexes) {
+        return Arrays.stream(vectorIndexes)
                 .filter(index -> index < fields.size())
                 .mapToObj(index -> CsvRecords.stripField(fields.get(index)))
-                .anyMatch(SkippedLineCheck::isText);
+                .toList();
     }
 
     private static boolean isText(String field) {

@@ -80,6 +80,18 @@ class ColumnOrderTest {
     }
 
     @Test
+    void refusesDisplacedNumberedNamesInAnyNotation() throws IOException {
+        ReadOptions options = OPTIONS.withColumnOrder(List.of("PC 1", "PC 2"));
+        for (String format : List.of("PC%d", "PC.%d", "pc_%d", "PC %d (mm)")) {
+            String header = format + "," + format + "\n";
+            assertThatThrownBy(() -> readValues("a.csv", header.formatted(2, 1) + "2,1\n", options))
+                    .hasMessageContaining("dataset's order");
+            assertThat(readValues("a.csv", header.formatted(1, 2) + "1,2\n", options))
+                    .containsExactly(1, 2);
+        }
+    }
+
+    @Test
     void readsJoinedLevelsIntoAxesNamedByTheFirstLevel() throws IOException {
         ReadOptions options = OPTIONS.withColumnOrder(List.of("w", "w", "h", "age"));
         assertThat(readValues("a.csv", "w.mean,w.std,h.max,age\n1,2,3,4\n", options))

@@ -48,6 +48,8 @@ class WriterFormsTest {
                 Arguments.of(",w,,h,\nname,mean,std,mean,std\np," + ROW, JOINED_NAMES),
                 Arguments.of(",w,,h,\n,mean,std,mean,std\nname,,,,\np," + ROW, JOINED_NAMES),
                 Arguments.of("Glass,Oslo,,\nw,w,h,h\nmean,std,mean,std\n" + ROW, JOINED_NAMES),
+                Arguments.of("w,,h,,\nmean,std,mean,std,name\n1.5,2.5,3.5,4.5,p\n", JOINED_NAMES),
+                Arguments.of("Sample,w,,h,\nname,mean,std,mean,std\np," + ROW, JOINED_NAMES),
                 Arguments.of("Size,,Mass,\na,b,c,d\n" + ROW, "a,b,c,d"),
                 // Titles, metadata and units
                 Arguments.of("Results,\n,\nPC 1,PC 2\n1.5,2.5\n3.5,4.5\n", "PC 1,PC 2"),
@@ -66,6 +68,10 @@ class WriterFormsTest {
                 Arguments.of("name,x,y\nunit,furlong,furlong\nunit 1,1.5,2.5\nunit 2,3.5,4.5\n", "x,y"),
                 Arguments.of("name,x,y\n-,furlong,furlong\np,1.5,2.5\n-,3.5,4.5\n", "x,y"),
                 Arguments.of("name,x,y\ns,mm,kg\nr,1.5,2.5\ns,3.5,4.5\n", "x,y"),
+                Arguments.of("time,signal\nmin,mAU\n1.5,2.5\n3.5,4.5\n", "time,signal"),
+                Arguments.of("time,temp\nmin,C\n1.5,2.5\n3.5,4.5\n", "time,temp"),
+                Arguments.of("name,<0.5,<2\np,1.5,2.5\nq,3.5,4.5\n", "<0.5,<2"),
+                Arguments.of("<2,2-63\n1.5,2.5\n3.5,4.5\n", "<2,2-63"),
                 Arguments.of("ND,x\nmm,kg\n1.5,2.5\n3.5,4.5\n", "ND,x"),
                 Arguments.of("Nd,Na\n1.5,2.5\n3.5,4.5\n", "Nd,Na"));
     }
@@ -87,7 +93,10 @@ class WriterFormsTest {
                 Arguments.of("# w,w,h,h\n# mean,std,mean,std\n" + ROW, "another header line distinguishes"),
                 Arguments.of(
                         "w w h h\nmean std mean std\n" + ROW.replace(',', ' '), "another header line distinguishes"),
+                Arguments.of("w,,,h,\nmean,std,,mean,std\n1.5,2.5,,3.5,4.5\n", "another header line distinguishes"),
+                Arguments.of("w,,h,\n,,,\nmean,std,mean,std\n" + ROW, "another header line distinguishes"),
                 // Headers of numbers
+                Arguments.of("<2,<63\n1.5,2.5\n", "--header=true"),
                 Arguments.of("0\n" + "1.5\n".repeat(30), "--header=true"),
                 Arguments.of("400,450\n" + "1.5,2.5\n".repeat(30), "--header=true"),
                 Arguments.of("0,1,0,1\n" + ROW, "--header=true"),
@@ -120,6 +129,26 @@ class WriterFormsTest {
         assertThatThrownBy(() -> SampleRows.readValues(openText(text)))
                 .isInstanceOf(InvalidVectorFileException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<5", "<.01", "< 1E-3", ">100", "\u22641.0", "<DL", "<MDL", "nd", "1.5*"})
+    void refusesFirstRowOfCensoredValues(String value) {
+        assertThatThrownBy(() -> openText("x,y\n" + value + "," + value + "\n1.5,2.5\n"))
+                .hasMessageContaining("has no value");
+    }
+
+    @Test
+    void optionsConfirmAHeaderOfBounds() throws IOException {
+        Path file = writeFile("<0.5,<2\n1.5,2.5\n");
+        List<String> names = List.of("<0.5", "<2");
+
+        for (ReadOptions options : List.of(
+                new ReadOptions(List.of(), List.of(), null, true, null),
+                new ReadOptions(names, List.of(), null, null, null),
+                ReadOptions.DEFAULT.withColumnOrder(names))) {
+            assertThat(SampleRows.readValues(file, options)).containsExactly(1.5f, 2.5f);
+        }
     }
 
     @Test

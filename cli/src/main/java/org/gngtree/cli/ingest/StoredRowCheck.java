@@ -29,6 +29,9 @@ final class StoredRowCheck {
     private static final int THREAD_COUNT = 16;
     private static final int MAX_SAMPLE_COUNT = 16;
 
+    /** Among thousands of pairs of files with few distinct rows, one has {@link #MAX_SAMPLE_COUNT} equal samples by chance. */
+    private static final int CONFIRMING_SAMPLE_COUNT = 128;
+
     /** Fewer distinct rows can be equal by chance, as rows of zeros are. */
     private static final int MIN_MATCH_COUNT = 4;
 
@@ -128,7 +131,7 @@ final class StoredRowCheck {
             if (listAnchors(known)
                     .allMatch(anchor -> anchorCounts.containsKey(
                             hashStoredRow(known, anchor.row()).whole()))) {
-                samplesByFile.put(known, hashStoredSamples(known));
+                samplesByFile.put(known, hashStoredSamples(known, MAX_SAMPLE_COUNT));
             }
         }
         Map<Long, Integer> sampleCounts = countRows(
@@ -139,19 +142,20 @@ final class StoredRowCheck {
                     .filter(hash -> sampleCounts.getOrDefault(hash, 0) == 1)
                     .count();
             if (sampleCounts.keySet().containsAll(entry.getValue())
-                    && uniqueCount >= Math.max(MIN_MATCH_COUNT, countSamples(entry.getKey()) * 3 / 4)) {
+                    && uniqueCount >= Math.max(MIN_MATCH_COUNT, Math.min(entry.getKey().rowCount(), MAX_SAMPLE_COUNT) * 3 / 4)
+                    && containsRows(file, hashStoredSamples(entry.getKey(), CONFIRMING_SAMPLE_COUNT))) {
                 throw createError(file, entry.getKey(), "has only sample rows that this file contains too");
             }
         }
     }
 
-    private static long countSamples(ImportedFile known) {
-        return Math.min(known.rowCount(), MAX_SAMPLE_COUNT);
+    private static boolean containsRows(VectorFile file, Set<Long> hashes) throws IOException {
+        return countRows(file, hashes).size() == hashes.size();
     }
 
     /** The samples are evenly spaced from the first row to the last. */
-    private Set<Long> hashStoredSamples(ImportedFile known) {
-        long sampleCount = countSamples(known);
+    private Set<Long> hashStoredSamples(ImportedFile known, int maxSampleCount) {
+        long sampleCount = Math.min(known.rowCount(), maxSampleCount);
         return LongStream.range(0, sampleCount)
                 .mapToObj(index -> hashStoredRow(known, index * (known.rowCount() - 1) / (sampleCount - 1))
                         .whole())
