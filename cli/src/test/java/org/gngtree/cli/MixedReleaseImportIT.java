@@ -76,13 +76,49 @@ class MixedReleaseImportIT extends ImportFixture {
     }
 
     @Test
-    void repetitionIsRecognizedUnderAnotherName() throws IOException {
+    void possibleRepetitionUnderAnotherNameIsRefused() throws IOException {
         Path file = writeFile("1.csv", "1.5,2.5\n");
         importWithoutAcknowledgement(file);
         Path renamed = Files.move(file, directory.resolve("2.csv"));
 
-        assertRowCount(runImport(renamed), 1);
-        assertRowCount(runImport(renamed), 2);
+        runImport(renamed).assertFailure("interrupted", "--skip-imported");
+        assertRowCount(importNewFiles(), 1);
+    }
+
+    /** A command that runs at the same time is unacknowledged too, between its commit and its exit. */
+    @Test
+    void copiesOfAnUnacknowledgedFileAreAppended() throws IOException {
+        importWithoutAcknowledgement(writeFile("a/reference.csv", "1.5,2.5\n"));
+
+        assertRowCount(runImport(writeFile("b/blank.csv", "1.5,2.5\n")), 2);
+        assertRowCount(runImport(writeFile("c/reference.csv", "1.5,2.5\n"), writeFile("c/1.csv", "3.5,4.5\n")), 4);
+    }
+
+    @Test
+    void nameOfTheFirstFileIsNoPattern() throws IOException {
+        assertRowCount(runImport(writeFile("scan [2024-01-05].csv", "1.5,2.5\n")), 1);
+
+        assertRowCount(runImport(writeFile("2.csv", "x,y\n3.5,4.5\n")), 2);
+    }
+
+    @Test
+    void skippedFileInAnotherOrderCausesARefusalIfTheFirstFileIsDeleted() throws IOException {
+        try (GngTreeClient client = createClient()) {
+            for (int day = 1; day <= 2; day++) {
+                ImportRequest request = new ImportRequest(2, day).withSchema(List.of("mm", "mm"), false);
+                long importId = client.beginImport(dataset, request, null).id();
+                client.uploadChunk(
+                        importId, 0, directory.resolve(day + ".csv").toString(), new byte[day * 2 * Float.BYTES]);
+                client.commitImport(importId, 1);
+            }
+        }
+        writeFile("2.csv", "height,width\nmm,mm\n0.0,0.0\n0.0,0.0\n");
+        writeFile("3.csv", "height,width\n1.5,2.5\n");
+        assertRowCount(importNewFiles(), 4);
+        Path reordered = writeFile("4.csv", "width,height\n4.5,3.5\n");
+
+        importNewFiles().assertFailure("4.csv", "2.csv", "--vector-column");
+        assertRowCount(runImport(reordered, "--vector-column", "height,width"), 5);
     }
 
     /** Release 0.3.0 recorded the units as the names of the axes. */

@@ -25,9 +25,12 @@ public enum ColumnOrder {
     OVERLAPPING;
 
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{N}]*");
-    private static final Pattern CAMEL_CASE_BOUNDARY = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
+    private static final Pattern CAMEL_CASE_BOUNDARY =
+            Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})|(?<=^\\p{Lu})(?=\\p{Lu}\\p{Ll})");
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{L})");
     private static final Pattern NUMBER_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{N})");
+
+    private static final Pattern LEADING_NUMBER = Pattern.compile("^(\\d+)[ _]?(\\p{L}+)");
 
     public static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
         List<String> keys = createKeys(names);
@@ -73,7 +76,9 @@ public enum ColumnOrder {
                 UnaryOperator.identity(),
                 name -> CAMEL_CASE_BOUNDARY.matcher(name).replaceAll(" "),
                 name -> WORD_SEPARATOR.matcher(name).replaceAll(""),
-                name -> NUMBER_SEPARATOR.matcher(name).replaceAll(""));
+                name -> NUMBER_SEPARATOR
+                        .matcher(LEADING_NUMBER.matcher(name).replaceFirst("$2$1"))
+                        .replaceAll(""));
         return normalizers.stream().anyMatch(normalizer -> {
             List<Set<String>> words =
                     names.stream().map(normalizer).map(ColumnOrder::splitWords).toList();

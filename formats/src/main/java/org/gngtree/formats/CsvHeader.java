@@ -238,7 +238,9 @@ final class CsvHeader {
 
     /** Beside symbols, as in {@code min,mAU}, but not beside a word such as {@code max}, {@code min} stands for minutes. */
     private static boolean resemblesUnits(List<String> names) {
-        boolean hasMinutes = names.size() > 1 && names.contains("min") && names.stream().allMatch(name -> name.equals("min") || !name.matches(".*\\p{Ll}{2}.*"));
+        boolean hasMinutes = names.size() > 1
+                && names.contains("min")
+                && names.stream().allMatch(name -> name.equals("min") || !name.matches(".*\\p{Ll}{2}.*"));
         return (hasMinutes || hasUnit(names))
                 && 2 * names.stream().filter(UNIT.asMatchPredicate()).count() >= names.size();
     }

@@ -211,7 +211,9 @@ record CsvLayout(
         int columnCount = sample.records().get(rowIndex).size();
         for (int number = columnCount + 1; number <= sample.writtenFieldCounts().get(rowIndex); number++) {
             String name = String.valueOf(number);
-            if (sample.separator() != ' ' && (name.equals(options.labelColumn()) || options.ignoredColumns().contains(name))) {
+            if (sample.separator() != ' '
+                    && (name.equals(options.labelColumn())
+                            || options.ignoredColumns().contains(name))) {
                 columnCount = number;
             }
         }

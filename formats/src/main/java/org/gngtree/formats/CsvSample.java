@@ -199,7 +199,10 @@ record CsvSample(
     private static boolean areNumberedNames(List<String> fields) {
         return fields.size() > 1
                 && fields.stream()
-                        .allMatch(field -> Stream.of(field.split(" +", -1)).filter(DecimalNumbers::isValue).count() < 2);
+                        .allMatch(field -> Stream.of(field.split(" +", -1))
+                                        .filter(DecimalNumbers::isValue)
+                                        .count()
+                                < 2);
     }
 
     private long computeScore(long firstLineNumber) {
@@ -239,7 +242,8 @@ record CsvSample(
                             separator,
                             hasDoubledLineEnds,
                             sample,
-                            lineNumbers, writtenFieldCounts,
+                            lineNumbers,
+                            writtenFieldCounts,
                             spacedRecords,
                             quotedRecords,
                             /* hasInvalidQuotes= */ false,
@@ -257,7 +261,8 @@ record CsvSample(
                     separator,
                     hasDoubledLineEnds,
                     sample,
-                    lineNumbers, writtenFieldCounts,
+                    lineNumbers,
+                    writtenFieldCounts,
                     spacedRecords,
                     quotedRecords,
                     /* hasInvalidQuotes= */ true,
@@ -274,7 +279,8 @@ record CsvSample(
                 separator,
                 hasDoubledLineEnds,
                 sample,
-                lineNumbers, writtenFieldCounts,
+                lineNumbers,
+                writtenFieldCounts,
                 spacedRecords,
                 quotedRecords,
                 /* hasInvalidQuotes= */ false,

@@ -104,7 +104,8 @@ record HeaderLevels(List<String> names, int lastIndex) {
                                 .collect(Collectors.joining(".")))
                 .toList();
         return CsvHeader.hasDistinctNames(names)
-                ? renameSelectedColumns(names, firstLevel, indexNames.isEmpty() ? levels.getLast() : List.of(), options).map(renamed -> new HeaderLevels(renamed, lastIndex))
+                ? renameSelectedColumns(names, firstLevel, indexNames.isEmpty() ? levels.getLast() : List.of(), options)
+                        .map(renamed -> new HeaderLevels(renamed, lastIndex))
                 : Optional.empty();
     }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SkippedLineCheck {
     /** A measurement that is censored, as below the detection limit, or flagged. Among other names, {@code ND} is one too, so these are no placeholders. */
-    private static final Pattern NOT_DETECTED = Pattern.compile("(?i)n\\.[ad]\\.?|(?-i:ND|nd)|bdl|[<>\u2264\u2265]=? ?(lo[dq]|m?dl|[\\d.,]+(e[-+]?\\d+)?)|[-+]?[\\d.,]+\\*+");
+    private static final Pattern NOT_DETECTED = Pattern.compile(
+            "(?i)n\\.[ad]\\.?|(?-i:ND|nd)|bdl|[<>\u2264\u2265]=? ?(lo[dq]|m?dl|[\\d.,]+(e[-+]?\\d+)?)|[-+]?[\\d.,]+\\*+");
 
     private static final Pattern DIGITS = Pattern.compile("\\d+");
 
@@ -60,7 +61,8 @@ final class SkippedLineCheck {
     static void checkUnits(String location, CsvSample sample, int startIndex, int rowIndex, int[] vectorIndexes)
             throws InvalidVectorFileException {
         Set<Integer> vectorColumns = Arrays.stream(vectorIndexes).boxed().collect(Collectors.toSet());
-        List<List<String>> rows = sample.records().subList(rowIndex, sample.records().size());
+        List<List<String>> rows =
+                sample.records().subList(rowIndex, sample.records().size());
         for (int index = startIndex; index < rowIndex; index++) {
             List<String> fields = sample.records().get(index);
             List<String> coordinates = getCoordinates(fields, vectorIndexes);
@@ -68,7 +70,8 @@ final class SkippedLineCheck {
                     && !CsvHeader.hasUnit(coordinates)
                     && coordinates.stream().anyMatch(SkippedLineCheck::isText)
                     && IntStream.range(0, fields.size())
-                            .anyMatch(column -> !vectorColumns.contains(column) && resemblesRows(fields.get(column), rows, column))) {
+                            .anyMatch(column -> !vectorColumns.contains(column)
+                                    && resemblesRows(fields.get(column), rows, column))) {
                 throw new InvalidVectorFileException(
                         location,
                         0,
@@ -80,7 +83,10 @@ final class SkippedLineCheck {
 
     private static boolean resemblesRows(String field, List<List<String>> rows, int column) {
         String form = maskDigits(field);
-        return isText(field) && rows.stream().anyMatch(row -> column < row.size() && maskDigits(row.get(column)).equals(form));
+        return isText(field)
+                && rows.stream()
+                        .anyMatch(row -> column < row.size()
+                                && maskDigits(row.get(column)).equals(form));
     }
 
     private static String maskDigits(String field) {
@@ -147,7 +153,8 @@ final class SkippedLineCheck {
     }
 
     private static boolean isText(String field) {
-        return !DecimalNumbers.isPlaceholder(field) && !NOT_DETECTED.matcher(field).matches();
+        return !DecimalNumbers.isPlaceholder(field)
+                && !NOT_DETECTED.matcher(field).matches();
     }
 
     private InvalidVectorFileException createError(long rowNumber, long lineNumber, String problem) {

@@ -92,6 +92,16 @@ class ColumnOrderTest {
     }
 
     @Test
+    void findsDisplacedWavelengthsAndInitials() {
+        assertThat(ColumnOrder.compareNames(List.of("500nm", "400nm"), List.of("400 nm", "500 nm")))
+                .isEqualTo(ColumnOrder.OVERLAPPING);
+        assertThat(ColumnOrder.compareNames(List.of("YPos", "XPos"), List.of("x", "y")))
+                .isEqualTo(ColumnOrder.OVERLAPPING);
+        assertThat(ColumnOrder.compareNames(List.of("XPos", "YPos"), List.of("x", "y")))
+                .isEqualTo(ColumnOrder.POSITIONAL);
+    }
+
+    @Test
     void readsJoinedLevelsIntoAxesNamedByTheFirstLevel() throws IOException {
         ReadOptions options = OPTIONS.withColumnOrder(List.of("w", "w", "h", "age"));
         assertThat(readValues("a.csv", "w.mean,w.std,h.max,age\n1,2,3,4\n", options))

@@ -192,12 +192,14 @@ public final class FileImport {
                 .isEmpty()) {
             return Optional.empty();
         }
-        Optional<List<String>> names = client.listFileIdentities(settings.dataset()).stream()
+        List<FileIdentity> heldFiles = client.listFileIdentities(settings.dataset());
+        Optional<List<String>> names = heldFiles.stream()
                 .findFirst()
                 .flatMap(firstFile ->
                         UnrecordedNames.findNames(firstFile, inputsByFileId.get(firstFile.id()), files, settings));
         if (names.isEmpty()) {
             VectorFiles.checkPositions(files);
+            UnrecordedNames.checkSkippedFile(heldFiles, inputsByFileId, files, settings);
         }
         return names.map(settings.readOptions()::withColumnOrder);
     }

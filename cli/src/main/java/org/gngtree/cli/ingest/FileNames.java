@@ -1,5 +1,6 @@
 package org.gngtree.cli.ingest;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -16,5 +17,16 @@ public final class FileNames {
         } catch (IOException | InvalidPathException _) {
             return location;
         }
+    }
+
+    /** Returns whether {@code location} is an absolute local path at which this machine has no file. */
+    static boolean isMissing(String location) {
+        File file = new File(location);
+        return file.isAbsolute() && !file.exists();
+    }
+
+    /** Removes {@code ..} from an absolute local path, without following links. */
+    static String normalizePath(String location) {
+        return new File(location).isAbsolute() ? Path.of(location).normalize().toString() : location;
     }
 }

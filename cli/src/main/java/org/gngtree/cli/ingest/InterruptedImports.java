@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ImportSession.UnacknowledgedImport;
@@ -22,7 +23,7 @@ final class InterruptedImports {
     private final List<InputFile> inputs;
     private final FileFingerprints fingerprints;
 
-    private record NamedContents(String baseName, String fingerprint) {}
+    private record NamedContents(String name, String fingerprint) {}
 
     InterruptedImports(List<UnacknowledgedImport> imports, List<VectorFile> files, FileFingerprints fingerprints) {
         this.imports = imports;
@@ -30,18 +31,23 @@ final class InterruptedImports {
         this.fingerprints = fingerprints;
     }
 
-    /** Returns an import with the command's contents and no others, under any paths. */
+    /** Returns an import with the command's contents and no others, and one of its paths. */
     Optional<UnacknowledgedImport> findRepeatedImport() {
-        Set<String> expectedFingerprints =
-                inputs.stream().map(fingerprints::getFingerprint).collect(Collectors.toSet());
-        // Earlier releases stored a file once more for each link to it.
         return imports.stream()
-                .filter(earlier -> earlier.files().size() >= inputs.size()
-                        && earlier.files().stream()
-                                .map(ImportedFile::fingerprint)
-                                .collect(Collectors.toSet())
-                                .equals(expectedFingerprints))
+                .filter(earlier -> hasSameContents(earlier)
+                        && findInput(earlier.files(), UnaryOperator.identity()).isPresent())
                 .findFirst();
+    }
+
+    private boolean hasSameContents(UnacknowledgedImport earlier) {
+        // Earlier releases stored a file once more for each link to it.
+        return earlier.files().size() >= inputs.size()
+                && earlier.files().stream()
+                        .map(ImportedFile::fingerprint)
+                        .collect(Collectors.toSet())
+                        .equals(inputs.stream()
+                                .map(fingerprints::getFingerprint)
+                                .collect(Collectors.toSet()));
     }
 
     /** Returns the refusal of a command that shares a file with an import, and so may or may not be its repetition. */
@@ -50,7 +56,7 @@ final class InterruptedImports {
                 .flatMap(earlier -> findSharedInput(earlier).stream()
                         .map(input ->
                                 new IOException(("%s: an interrupted command has already committed it as import %d,"
-                                                + " which has other files than this command: those with the ids %d to %d in 'gngtree dataset files'."
+                                                + " which has other files or paths than this command: those with the ids %d to %d in 'gngtree dataset files'."
                                                 + " Pass --skip-imported to append only new files. To append this file again,"
                                                 + " first finish that import by importing exactly its files")
                                         .formatted(
@@ -61,28 +67,39 @@ final class InterruptedImports {
                 .findFirst();
     }
 
-    /** Returns an input whose base name and fingerprint are those of a present file of {@code earlier}. */
+    /**
+     * Returns an input that can be a present file of {@code earlier}. A recorded path that does not exist here may have been
+     * renamed, or be on another mount point. One that exists is another file, which a concurrent command may be importing.
+     */
     private Optional<InputFile> findSharedInput(UnacknowledgedImport earlier) {
-        Set<NamedContents> presentFiles = new HashSet<>();
-        for (ImportedFile file : earlier.files()) {
-            String fingerprint = file.fingerprint();
-            if (!file.removed() && fingerprint != null) {
-                streamNames(fingerprint, file.name(), FileNames.resolveLinks(file.name()))
-                        .forEach(presentFiles::add);
-            }
-        }
-        return inputs.stream()
-                .filter(input -> streamNames(
-                                fingerprints.getFingerprint(input),
-                                input.getAbsoluteLocation(),
-                                input.getRealLocation())
-                        .anyMatch(presentFiles::contains))
-                .findFirst();
+        List<ImportedFile> presentFiles =
+                earlier.files().stream().filter(file -> !file.removed()).toList();
+        List<ImportedFile> movedFiles = presentFiles.stream()
+                .filter(file -> FileNames.isMissing(file.name()))
+                .toList();
+        boolean ignoresNames = hasSameContents(earlier);
+        return findInput(presentFiles, UnaryOperator.identity())
+                .or(() -> findInput(movedFiles, name -> ignoresNames ? "" : name.substring(name.lastIndexOf('/') + 1)));
     }
 
-    /** Omits the directories, which depend on links, mount points and the release that recorded them. */
-    private static Stream<NamedContents> streamNames(String fingerprint, String... locations) {
-        return Stream.of(locations)
-                .map(location -> new NamedContents(location.substring(location.lastIndexOf('/') + 1), fingerprint));
+    /** Returns an input with the fingerprint of one of {@code files}, and the same result of {@code selectPart} for its path. */
+    private Optional<InputFile> findInput(List<ImportedFile> files, UnaryOperator<String> selectPart) {
+        Set<NamedContents> contents = new HashSet<>();
+        for (ImportedFile file : files) {
+            String fingerprint = file.fingerprint();
+            if (fingerprint != null) {
+                Stream.of(file.name(), FileNames.resolveLinks(file.name()))
+                        .forEach(name -> contents.add(new NamedContents(selectPart.apply(name), fingerprint)));
+            }
+        }
+        // Earlier releases recorded link/../a.csv as a.csv.
+        return inputs.stream()
+                .filter(input -> Stream.of(
+                                input.getAbsoluteLocation(),
+                                input.getRealLocation(),
+                                FileNames.normalizePath(input.getAbsoluteLocation()))
+                        .map(name -> new NamedContents(selectPart.apply(name), fingerprints.getFingerprint(input)))
+                        .anyMatch(contents::contains))
+                .findFirst();
     }
 }

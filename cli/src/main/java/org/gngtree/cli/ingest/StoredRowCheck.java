@@ -142,7 +142,8 @@ final class StoredRowCheck {
                     .filter(hash -> sampleCounts.getOrDefault(hash, 0) == 1)
                     .count();
             if (sampleCounts.keySet().containsAll(entry.getValue())
-                    && uniqueCount >= Math.max(MIN_MATCH_COUNT, Math.min(entry.getKey().rowCount(), MAX_SAMPLE_COUNT) * 3 / 4)
+                    && uniqueCount
+                            >= Math.max(MIN_MATCH_COUNT, Math.min(entry.getKey().rowCount(), MAX_SAMPLE_COUNT) * 3 / 4)
                     && containsRows(file, hashStoredSamples(entry.getKey(), CONFIRMING_SAMPLE_COUNT))) {
                 throw createError(file, entry.getKey(), "has only sample rows that this file contains too");
             }

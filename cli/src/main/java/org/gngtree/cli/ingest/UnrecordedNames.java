@@ -2,8 +2,10 @@ package org.gngtree.cli.ingest;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.ColumnOrder;
@@ -49,6 +51,36 @@ final class UnrecordedNames {
                 .findFirst();
     }
 
+    /**
+     * If the first of {@code heldFiles} is gone, refuses {@code files} that contradict the oldest skipped one. Its names
+     * cannot decide, since it may have been stored in the wrong order itself.
+     */
+    static void checkSkippedFile(
+            List<FileIdentity> heldFiles,
+            Map<Long, InputFile> inputsByFileId,
+            List<VectorFile> files,
+            FileImport.Settings settings)
+            throws IOException {
+        Optional<FileIdentity> skipped = heldFiles.stream()
+                .filter(held -> !held.removed() && inputsByFileId.containsKey(held.id()))
+                .findFirst();
+        if (skipped.isEmpty()
+                || !settings.readOptions().vectorColumns().isEmpty()
+                || inputsByFileId.containsKey(heldFiles.getFirst().id())
+                || !FileNames.isMissing(heldFiles.getFirst().name())) {
+            return;
+        }
+        InputFile input =
+                Objects.requireNonNull(inputsByFileId.get(skipped.get().id()));
+        List<String> names = VectorFiles.readColumnNames(input, settings.readOptions());
+        for (VectorFile file : files) {
+            if (ColumnOrder.compareNames(file.columnNames(), names) != ColumnOrder.POSITIONAL) {
+                throw new IOException(file.input().getLocation() + ": has other columns or another column order than the imported file " + input.getLocation()
+                                + ", and the dataset has not recorded their names; list the columns in the dataset's order with --vector-column");
+            }
+        }
+    }
+
     private static Optional<List<String>> readNames(
             String location, FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
         ReadOptions options = settings.readOptions();
@@ -68,8 +100,8 @@ final class UnrecordedNames {
                                     firstFile.chunks().getFirst())
                     ? Optional.of(names)
                     : Optional.empty();
-        } catch (IOException _) {
-            // Users may delete or convert a file after its import.
+        } catch (IOException | PatternSyntaxException _) {
+            // Users may delete or convert a file after its import. A name that does not exist is taken for a pattern.
             return Optional.empty();
         }
     }
