@@ -27,3 +27,18 @@ def test_reads_joined_levels_into_axes_named_by_the_first_level() -> None:
     assert find_axis_order("vectors", ColumnNames(("w.mean", "w.std", "age")), ["w", "w", "age"]) is None
     with pytest.raises(ValueError, match="only some names"):
         find_axis_order("vectors", ColumnNames(("age", "w.mean", "w.std")), ["w", "w", "age"])
+
+
+@pytest.mark.parametrize(
+    ("texts", "axis_names"),
+    [
+        (("PC1", "PC2"), ["PC 1", "PC 2"]),
+        (("x_1 (mm)", "x_2 (mm)"), ["x_1", "x_2"]),
+        (("400nm", "500nm"), ["400 nm", "500 nm"]),
+        (("XPos", "YPos"), ["x", "y"]),
+    ],
+)
+def test_numbers_and_initials_identify_an_axis(texts: tuple[str, ...], axis_names: list[str]) -> None:
+    assert find_axis_order("vectors", ColumnNames(texts), axis_names) is None
+    with pytest.raises(ValueError, match="in another order"):
+        find_axis_order("vectors", ColumnNames(texts[::-1]), axis_names)

@@ -11,6 +11,8 @@ from numpy.typing import ArrayLike
 
 _WORD = re.compile(r"[^\W\d_][^\W_]*")
 _WORD_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=[^\W\d_])")
+_NUMBER_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=\d)")
+_LEADING_NUMBER = re.compile(r"^(\d+)[ _]?([^\W\d_]+)")
 
 
 class ColumnNames(NamedTuple):
@@ -110,7 +112,7 @@ def _extends_first_level(keys: list[str], axis_keys: list[str]) -> bool:
 
 
 def _has_displaced_name(names: Sequence[str], axis_names: Sequence[str]) -> bool:
-    """Compares the words as written, with camel case split, and concatenated."""
+    """Compares the words as written, with camel case split, concatenated, and joined to their numbers."""
     for texts, axis_texts in zip(_list_notations(names), _list_notations(axis_names), strict=True):
         word_sets = [set(_WORD.findall(text.lower())) for text in texts]
         axis_word_sets = [set(_WORD.findall(text.lower())) for text in axis_texts]
@@ -124,10 +126,17 @@ def _has_displaced_name(names: Sequence[str], axis_names: Sequence[str]) -> bool
 
 
 def _list_notations(names: Sequence[str]) -> list[Sequence[str]]:
-    return [names, [_split_camel_case(name) for name in names], [_WORD_SEPARATOR.sub("", name) for name in names]]
+    return [
+        names,
+        [_split_camel_case(name) for name in names],
+        [_WORD_SEPARATOR.sub("", name) for name in names],
+        [_NUMBER_SEPARATOR.sub("", _LEADING_NUMBER.sub(r"\2\1", name)) for name in names],
+    ]
 
 
 def _split_camel_case(name: str) -> str:
+    if name[:1].isupper() and name[1:2].isupper() and name[2:3].islower():
+        name = f"{name[0]} {name[1:]}"
     return "".join(
         f" {character}" if previous.islower() and character.isupper() else character
         for previous, character in pairwise(f" {name}")

@@ -111,7 +111,9 @@ final class QueryFileOption {
 
     private boolean needsAxisNames(List<InputFile> inputs, ReadOptions options) throws IOException {
         try {
-            return !VectorFiles.open(inputs, options).getColumnNames().isEmpty();
+            VectorFiles files = VectorFiles.open(inputs, options);
+            return !files.getColumnNames().isEmpty()
+                    || !files.getFiles().getFirst().titles().isEmpty();
         } catch (InvalidVectorFileException exception) {
             // The names can decide which line of delimited text is the header.
             if (VectorFormat.findFormat(file.toString()).equals(Optional.of(VectorFormat.CSV))) {

@@ -493,6 +493,28 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
+    void headerWithoutOneNamePerColumnIsComparedWithThatOfTheFirstFile() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "# sepal length sepal width\n1.5 2.5\n")), 1);
+        assertRowCount(runImport(writeFile("2.csv", "# sepal length sepal width\n3.5 4.5\n")), 2);
+        Path reordered = writeFile("3.csv", "# sepal width sepal length\n6.5 5.5\n");
+
+        runImport(reordered).assertFailure("3.csv", "1.csv", "in another order");
+        importNewFiles().assertFailure("3.csv", "in another order");
+        runImport(writeFile("4.csv", "sepal_width,sepal_length\n6.5,5.5\n")).assertFailure("in another order");
+        assertRowCount(runImport(reordered, "--vector-column", "2,1"), 3);
+    }
+
+    @Test
+    @ExpectedToFail("K7: only the first file holds a header that gave no names")
+    void reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted() throws IOException {
+        Path first = writeFile("1.csv", "# sepal length sepal width\n1.5 2.5\n");
+        assertRowCount(runImport(first), 1);
+        Files.delete(first);
+
+        runImport(writeFile("2.csv", "# sepal width sepal length\n4.5 3.5\n")).assertFailure("in another order");
+    }
+
+    @Test
     void firstNamesOfADatasetWithRowsAreReported() throws IOException {
         assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n")), 1);
         writeFile("1.csv", "height,width\n7.5,8.5\n");

@@ -129,7 +129,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                 indexes, Arrays.stream(indexes).mapToObj(names::get).toList(), labelIndex, isAllScalars);
     }
 
-    /** Returns the index of {@code name}, preferring the exact letter case, or -1. */
+    /** Returns the index of {@code name}, preferring the exact letter case, or -1. Delimited text omits the {@code #} of {@code # of items}. */
     static int indexOfName(List<String> names, String name) {
         int exactIndex = names.indexOf(name);
         return exactIndex >= 0
@@ -137,7 +137,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                 : IntStream.range(0, names.size())
                         .filter(index -> names.get(index).strip().equalsIgnoreCase(name.strip()))
                         .findFirst()
-                        .orElse(-1);
+                        .orElseGet(() -> name.startsWith("# ") ? indexOfName(names, name.substring(2)) : -1);
     }
 
     static int findColumn(String location, List<String> names, String name) throws InvalidVectorFileException {

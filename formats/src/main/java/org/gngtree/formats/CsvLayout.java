@@ -124,16 +124,9 @@ record CsvLayout(
                                 && csvSample.records().get(valuesIndex - 1).size() < firstRow.size()))) {
             NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
         }
-        List<String> numbers = sample.stream()
-                .skip(dataIndex)
-                .flatMap(fields -> Arrays.stream(columns.vectorIndexes())
-                        .filter(index -> index < fields.size())
-                        .mapToObj(fields::get))
-                .filter(DecimalNumbers::isNumber)
-                .toList();
         return Optional.of(new CsvLayout(
                 separator,
-                detectDecimalMark(location, numbers, options),
+                detectDecimalMark(location, listNumbers(sample.subList(dataIndex, sample.size()), columns), options),
                 csvSample.hasDoubledLineEnds(),
                 firstRowIndex,
                 headerIndex,
@@ -225,6 +218,15 @@ record CsvLayout(
         return rows.stream()
                 .flatMap(fields -> fields.stream().limit(index + 1L))
                 .allMatch(String::isEmpty);
+    }
+
+    private static List<String> listNumbers(List<List<String>> rows, ColumnSelection columns) {
+        return rows.stream()
+                .flatMap(fields -> Arrays.stream(columns.vectorIndexes())
+                        .filter(index -> index < fields.size())
+                        .mapToObj(fields::get))
+                .filter(DecimalNumbers::isNumber)
+                .toList();
     }
 
     private static char detectDecimalMark(String location, List<String> numbers, ReadOptions options)

@@ -19,6 +19,7 @@ final class CsvReader extends RecordReader {
     private static final Pattern SUMMARY_LABEL = Pattern.compile("(?i)((grand )?totals?|sum|average|mean):?");
 
     private final CsvLayout layout;
+    private final List<String> titles;
     private final CsvRecords records;
     private final SkippedLineCheck skippedLineCheck;
     private final TruncationCheck truncationCheck;
@@ -32,8 +33,9 @@ final class CsvReader extends RecordReader {
     private List<String> firstWrittenFields = List.of();
     private long recordCount;
 
-    private CsvReader(InputFile input, CsvLayout layout, ReadOptions options) throws IOException {
+    private CsvReader(InputFile input, CsvLayout layout, List<String> titles, ReadOptions options) throws IOException {
         super(input.getLocation());
+        this.titles = titles;
         this.layout = layout;
         setColumns(layout.columns());
         otherCandidates = layout.columns().listOtherCandidates(layout.columnNames(), options);
@@ -50,7 +52,9 @@ final class CsvReader extends RecordReader {
         CsvSample sample = CsvSample.readSample(input, options);
         Optional<CsvLayout> layout = CsvLayout.detectLayout(location, sample, options);
         if (layout.isPresent()) {
-            return new CsvReader(input, layout.get(), options).readFirstRow();
+            return new CsvReader(
+                            input, layout.get(), TitleOrderCheck.listTitles(sample, layout.get(), options), options)
+                    .readFirstRow();
         }
         if (sample.records().isEmpty() && !TextInput.isPartitionFile(location)) {
             throw new InvalidVectorFileException(location, "has no rows");
@@ -61,6 +65,11 @@ final class CsvReader extends RecordReader {
     @Override
     public List<String> getColumnNames() {
         return layout.hasHeader() ? super.getColumnNames() : List.of();
+    }
+
+    @Override
+    public List<String> getTitles() {
+        return titles;
     }
 
     @Override

@@ -147,6 +147,9 @@ final class JsonLinesReader extends RecordReader {
         for (String name : getColumnNames()) {
             Object value = getField(name);
             if (value instanceof double[] vector) {
+                if (vector.length == 0 && getColumnNames().size() > 1) {
+                    throw createRowError("has an empty list in field '" + name + "'; " + ColumnSelection.ADVICE);
+                }
                 Arrays.stream(vector).forEach(this::addValue);
                 continue;
             }

@@ -35,6 +35,11 @@ interface RowReader extends Closeable {
     /** Refuses the default vector if a column that reading the rows does not decode could be meant. Must precede them. */
     default void checkUnreadColumns(ReadOptions options) throws IOException {}
 
+    /** Returns the lines of text that {@link TitleOrderCheck} compares. */
+    default List<String> getTitles() {
+        return List.of();
+    }
+
     /** Returns whether float32 represents every value that the file's types allow. */
     boolean fitsFloat32();
 

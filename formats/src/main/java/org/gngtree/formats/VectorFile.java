@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * An input file with its shape. Each failure to read it is an {@link InvalidVectorFileException}.
  *
  * @param columnNames the columns that form the vector, if they are known and named
+ * @param titles the lines above the rows that name no column, but can be a header
  * @param hasLargeIntegers whether the inspected rows have integers that can collide in float32 with those of other rows
  */
 public record VectorFile(
@@ -19,10 +20,11 @@ public record VectorFile(
         int dimension,
         long rowCount,
         List<String> columnNames,
+        List<String> titles,
         boolean hasLargeIntegers) {
     /** Describes a file that is not inspected. */
     public VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
-        this(input, options, dimension, rowCount, columnNames, false);
+        this(input, options, dimension, rowCount, columnNames, List.of(), false);
     }
 
     /**
@@ -49,7 +51,17 @@ public record VectorFile(
                     reader.getDimension(),
                     reader.countRows(),
                     reader.getColumnNames(),
+                    reader.getTitles(),
                     !largeIntegers.isEmpty());
+        }
+    }
+
+    /** Reads only the start of a file, so the result has a {@code rowCount} of 0. */
+    public static VectorFile readHeader(InputFile input, ReadOptions options) throws IOException {
+        try (RowReader reader =
+                VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
+            return new VectorFile(
+                    input, options, reader.getDimension(), 0, reader.getColumnNames(), reader.getTitles(), false);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
@@ -69,6 +70,10 @@ public final class VectorFiles implements RowSource {
             }
         }
         checkColumnOrder(files);
+        Optional<InvalidVectorFileException> refusal = TitleOrderCheck.findRefusal(files);
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
         if (files.stream().anyMatch(file -> file.columnNames().size() <= 1)) {
             checkPositions(files);
         }
@@ -214,9 +219,8 @@ public final class VectorFiles implements RowSource {
 
     /** Returns no names for a file that needs other options, such as one that was removed from the dataset. */
     public static List<String> readColumnNames(InputFile input, ReadOptions options) throws IOException {
-        try (RowReader reader =
-                VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
-            return reader.getColumnNames();
+        try {
+            return VectorFile.readHeader(input, options).columnNames();
         } catch (InvalidVectorFileException _) {
             return List.of();
         }

@@ -194,6 +194,29 @@ class WriterFormsTest {
     }
 
     @Test
+    @ExpectedToFail("K97: a header above a blank line and a heading has the form of metadata above a header")
+    void findsHeaderAboveAHeading() throws IOException {
+        assertThat(openText("width,height\n\nGroup,Control\n1.5,2.5\n").getColumnNames())
+                .containsExactly("width", "height");
+    }
+
+    @Test
+    void optionSelectsANameWithItsNumberSign() throws IOException {
+        assertThat(SampleRows.readValues(writeFile("x,# of items\n1.5,7\n"), SampleRows.selectLabels("# of items")))
+                .containsExactly(1.5f);
+    }
+
+    @Test
+    void emptyListBesideScalarsIsRefusedWithItsName() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.jsonl"), "{\"x\": 1.5, \"y\": 2.5, \"tags\": []}\n");
+
+        assertThatThrownBy(() -> SampleRows.readValues(file, ReadOptions.DEFAULT))
+                .hasMessageContainingAll("an empty list in field 'tags'", "--ignore-column");
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of("tags"), null, null, null)))
+                .containsExactly(1.5f, 2.5f);
+    }
+
+    @Test
     void readsSingleRowWhoseLabelHasASeparator() throws IOException {
         assertThat(SampleRows.readValues(writeFile("p,q 1.5 2.5\n"), SampleRows.selectLabels("1")))
                 .containsExactly(1.5f, 2.5f);

@@ -187,12 +187,25 @@ public final class FileImport {
     private Optional<ReadOptions> findUnrecordedOrder(
             List<VectorFile> files, Optional<DatasetStatus> existing, Map<Long, InputFile> inputsByFileId)
             throws IOException {
-        if (existing.filter(dataset ->
-                        dataset.rowCount() > 0 && UnrecordedNames.hasUnrelatedNames(files, dataset.columnNames()))
-                .isEmpty()) {
+        if (existing.isEmpty() || existing.get().rowCount() == 0) {
+            return Optional.empty();
+        }
+        boolean hasUnrelatedNames =
+                UnrecordedNames.hasUnrelatedNames(files, existing.get().columnNames());
+        if (!hasUnrelatedNames && files.stream().allMatch(file -> file.titles().isEmpty())) {
             return Optional.empty();
         }
         List<FileIdentity> heldFiles = client.listFileIdentities(settings.dataset());
+        if (!heldFiles.isEmpty()) {
+            UnrecordedNames.checkTitles(
+                    heldFiles.getFirst(),
+                    inputsByFileId.get(heldFiles.getFirst().id()),
+                    files,
+                    settings);
+        }
+        if (!hasUnrelatedNames) {
+            return Optional.empty();
+        }
         Optional<List<String>> names = heldFiles.stream()
                 .findFirst()
                 .flatMap(firstFile ->

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import org.gngtree.formats.storage.InputLocations;
 
 /** The names under which imports record files. */
 public final class FileNames {
@@ -25,8 +26,10 @@ public final class FileNames {
         return file.isAbsolute() && !file.exists();
     }
 
-    /** Removes {@code ..} from an absolute local path, without following links. */
+    /** Makes a local path absolute, and removes {@code ..} without following links. */
     static String normalizePath(String location) {
-        return new File(location).isAbsolute() ? Path.of(location).normalize().toString() : location;
+        return InputLocations.isS3Location(location)
+                ? location
+                : Path.of(location).toAbsolutePath().normalize().toString();
     }
 }

@@ -97,7 +97,7 @@ final class InterruptedImports {
                 .filter(input -> Stream.of(
                                 input.getAbsoluteLocation(),
                                 input.getRealLocation(),
-                                FileNames.normalizePath(input.getAbsoluteLocation()))
+                                FileNames.normalizePath(input.getLocation()))
                         .map(name -> new NamedContents(selectPart.apply(name), fingerprints.getFingerprint(input)))
                         .anyMatch(contents::contains))
                 .findFirst();

@@ -5,11 +5,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.ColumnOrder;
+import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.TitleOrderCheck;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
@@ -32,23 +36,40 @@ final class UnrecordedNames {
                         && names.stream().noneMatch(name -> axisNames.stream().anyMatch(name::equalsIgnoreCase)));
     }
 
-    /**
-     * Returns the column names of {@code firstFile}, if one of {@code files} cannot be related to them by position.
-     * The names come from a file with the stored rows: at the recorded location, compressed there, or {@code skippedCopy}.
-     */
+    /** Returns the column names of {@code firstFile}, if one of {@code files} cannot be related to them by position. */
     static Optional<List<String>> findNames(
             FileIdentity firstFile,
             @Nullable InputFile skippedCopy,
             List<VectorFile> files,
             FileImport.Settings settings) {
-        return Stream.of(
-                        firstFile.name(),
-                        firstFile.name() + ".gz",
-                        skippedCopy == null ? null : skippedCopy.getLocation())
-                .filter(Objects::nonNull)
-                .distinct()
-                .flatMap(location -> readNames(location, firstFile, files, settings).stream())
-                .findFirst();
+        return findHeader(
+                        firstFile,
+                        skippedCopy,
+                        settings,
+                        header -> files.stream()
+                                .anyMatch(file -> ColumnOrder.compareNames(file.columnNames(), header.columnNames())
+                                        != ColumnOrder.POSITIONAL))
+                .map(VectorFile::columnNames);
+    }
+
+    /** Refuses {@code files} if they have the words above the rows of {@code firstFile} in another order. */
+    static void checkTitles(
+            FileIdentity firstFile,
+            @Nullable InputFile skippedCopy,
+            List<VectorFile> files,
+            FileImport.Settings settings)
+            throws IOException {
+        Function<VectorFile, Optional<InvalidVectorFileException>> findRefusal = header -> TitleOrderCheck.findRefusal(
+                Stream.concat(Stream.of(header), files.stream()).toList());
+        Optional<InvalidVectorFileException> refusal = findHeader(
+                        firstFile,
+                        skippedCopy,
+                        settings,
+                        header -> findRefusal.apply(header).isPresent())
+                .flatMap(findRefusal);
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
     }
 
     /**
@@ -75,14 +96,33 @@ final class UnrecordedNames {
         List<String> names = VectorFiles.readColumnNames(input, settings.readOptions());
         for (VectorFile file : files) {
             if (ColumnOrder.compareNames(file.columnNames(), names) != ColumnOrder.POSITIONAL) {
-                throw new IOException(file.input().getLocation() + ": has other columns or another column order than the imported file " + input.getLocation()
+                throw new IOException(
+                        file.input().getLocation()
+                                + ": has other columns or another column order than the imported file "
+                                + input.getLocation()
                                 + ", and the dataset has not recorded their names; list the columns in the dataset's order with --vector-column");
             }
         }
     }
 
-    private static Optional<List<String>> readNames(
-            String location, FileIdentity firstFile, List<VectorFile> files, FileImport.Settings settings) {
+    /** The header comes from a file with the stored rows: at the recorded location, compressed there, or {@code skippedCopy}. */
+    private static Optional<VectorFile> findHeader(
+            FileIdentity firstFile,
+            @Nullable InputFile skippedCopy,
+            FileImport.Settings settings,
+            Predicate<VectorFile> isDecisive) {
+        return Stream.of(
+                        firstFile.name(),
+                        firstFile.name() + ".gz",
+                        skippedCopy == null ? null : skippedCopy.getLocation())
+                .filter(Objects::nonNull)
+                .distinct()
+                .flatMap(location -> readHeader(location, firstFile, settings, isDecisive).stream())
+                .findFirst();
+    }
+
+    private static Optional<VectorFile> readHeader(
+            String location, FileIdentity firstFile, FileImport.Settings settings, Predicate<VectorFile> isDecisive) {
         ReadOptions options = settings.readOptions();
         if (firstFile.chunks().isEmpty() || VectorFormat.findFormat(location).isEmpty()) {
             return Optional.empty();
@@ -91,14 +131,12 @@ final class UnrecordedNames {
             InputFile input = new InputLocations(settings.s3Access(), VectorFormat::isVectorFile, _ -> {})
                     .expandLocations(List.of(location))
                     .getFirst();
-            List<String> names = VectorFiles.readColumnNames(input, options);
-            boolean isDecisive = files.stream()
-                    .anyMatch(file -> ColumnOrder.compareNames(file.columnNames(), names) != ColumnOrder.POSITIONAL);
-            return isDecisive
+            VectorFile header = VectorFile.readHeader(input, options);
+            return isDecisive.test(header)
                             && startsWithChunk(
                                     VectorFile.inspectFile(input, options),
                                     firstFile.chunks().getFirst())
-                    ? Optional.of(names)
+                    ? Optional.of(header)
                     : Optional.empty();
         } catch (IOException | PatternSyntaxException _) {
             // Users may delete or convert a file after its import. A name that does not exist is taken for a pattern.

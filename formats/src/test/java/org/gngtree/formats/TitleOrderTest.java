@@ -1,0 +1,78 @@
+package org.gngtree.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.gngtree.formats.storage.LocalFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A header that does not split into one name per column still protects the order of the axes. */
+class TitleOrderTest {
+    private static final String ROW = "\n1.5 2.5\n";
+
+    @TempDir
+    Path directory;
+
+    /** A bar separates the headers of the two files. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "# sepal length sepal width|# sepal width sepal length",
+                "# Time (s), Voltage (V)|# Voltage (V), Time (s)",
+                "# PC 1 PC 2|# PC 2 PC 1",
+                "# x,y|# y,x",
+                "x,y|y,x",
+                "# x,y|y x",
+                "y x|# x,y",
+                "# Iris data\n# sepal length sepal width|# Iris data\n# sepal width sepal length"
+            })
+    void refusesTheSameWordsInAnotherOrder(String headers) throws IOException {
+        assertThatThrownBy(() -> openFiles(headers, ReadOptions.DEFAULT)).hasMessageContaining("in another order");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "# sepal length sepal width|# sepal length sepal width",
+                "# scan of 2024-01-02|# scan of 2024-02-01",
+                "# tile row 1 column 2|# tile row 2 column 1",
+                "# scan in Oslo|# scan in Bergen",
+                "# Oslo to Bergen\nx y|# Bergen to Oslo\nx y",
+                "# y,x\n# x y|# y,x\n# x y",
+                "# a to b\n# b to a|# a to b\n# b to a"
+            })
+    void acceptsOtherTitles(String headers) throws IOException {
+        assertThat(openFiles(headers, ReadOptions.DEFAULT).getRowCount()).isEqualTo(2);
+    }
+
+    @Test
+    void comparesTitlesWithTheAxesUnlessAnOptionDecides() throws IOException {
+        String headers = "# x,y|# y,x";
+        List<String> axisNames = List.of("x", "y");
+
+        assertThatThrownBy(() -> openFiles("# y,x|# y,x", ReadOptions.DEFAULT.withColumnOrder(axisNames)))
+                .hasMessageContaining("in another order");
+        for (ReadOptions options : List.of(
+                new ReadOptions(List.of("2", "1"), List.of(), null, null, null),
+                new ReadOptions(List.of(), List.of(), null, false, null))) {
+            assertThat(openFiles(headers, options.withColumnOrder(axisNames)).getRowCount())
+                    .isEqualTo(2);
+        }
+    }
+
+    private VectorFiles openFiles(String headers, ReadOptions options) throws IOException {
+        String[] parts = headers.split("\\|", -1);
+        return VectorFiles.open(
+                List.of(
+                        LocalFile.describeFile(Files.writeString(directory.resolve("1.csv"), parts[0] + ROW)),
+                        LocalFile.describeFile(Files.writeString(directory.resolve("2.csv"), parts[1] + ROW))),
+                options);
+    }
+}

@@ -1,0 +1,22 @@
+# K182: a header without one name per column did not protect the axes
+
+**Found by** a model's review of the header rules. **Fixed while the dataset has names, or its first file is at hand.**
+
+**Symptom.** After `# sepal length sepal width`, a file with `# sepal width sepal length` was stored swapped, with status 0. So was `# y,x` above values
+between spaces, which `numpy.savetxt` writes if only its `header` has commas.
+
+**Cause.** Such a line is taken for a title, and files without names are read by position.
+
+**Fix.** `TitleOrderCheck` refuses a file if a line above its rows has the same words, in another order, as such a line or the column names of another file of the command,
+of the dataset's first file, or of the dataset. Files with an uncommented header are exempt. No accepted file is read differently.
+
+**Rejected.** Splitting the line at other separators, or into equal groups of words. Titles would become names, so that `# scan in Oslo` and `# scan in Bergen` are refused.
+
+**Cost.** An import of files with a title and no header reads the start of the dataset's first file. `# Oslo to Bergen` after `# Bergen to Oslo` needs `--header=false`.
+
+**What remains.** The words are not recorded: `# a b c` above two columns is also a title above a headerless file, and does not say where a name ends. So, as in
+[K124](K124-unrecorded-names.md), nothing holds the order once the first file is gone, and queries are compared only with recorded names. With `--header=true`, the first row below such a line is
+taken for a header of numbers. These are listed with [K7](K7-ambiguous-text.md).
+
+**Tests.** `TitleOrderTest` and `RepeatedImportIT.headerWithoutOneNamePerColumnIsComparedWithThatOfTheFirstFile`.
+`reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted` is expected to fail.
