@@ -98,7 +98,7 @@ final class HistoryGuard {
             readBarrier.run();
             if (!applied.permitsCatalog(epoch, catalog.get()) && !overridesEpoch(request.sender(), applied)) {
                 checkCoordinatorEpoch(request.sender(), applied);
-                recordLoss(applied);
+                recordLoss(request.sender(), applied);
             }
         }
         uncheckedMembers.remove(request.sender());
@@ -222,13 +222,15 @@ final class HistoryGuard {
     }
 
     /** If the commit fails, the sender retries and thus reports the loss again. */
-    private void recordLoss(AppliedRevision applied) {
+    private void recordLoss(String sender, AppliedRevision applied) {
         long exceededEpoch = Math.max(epoch, applied.epoch());
-        String message = "the coordinators have lost committed commands: a node has applied revision "
+        String message = "the coordinators have lost committed commands: " + sender + " has applied revision "
                 + applied.position().revision() + " of epoch " + applied.epoch() + ", which their log of epoch "
                 + epoch
                 + " lacks; restart them with their latest data directories, or accept the loss with 'gngtree coordinator"
-                + " --force-recovery', repeated until the epoch exceeds " + exceededEpoch;
+                + " --force-recovery', repeated until the epoch exceeds " + exceededEpoch + ". If " + sender
+                + " has instead run with an old copy of a coordinator, force the recovery on " + leaderName
+                + ", which loses only what that copy has committed";
         committer.accept(new RequireRecovery(exceededEpoch, applied.epoch(), message));
         logLoss();
     }
