@@ -28,3 +28,9 @@ for name, vector in {"arrays": VECTORS[0], "lists": VECTORS[0].tolist(), "tuples
 
 table = pa.table({"name": ["a (1)", "b"], "other": [None, "[0.5, 0.25]"], "box": BOXES.tolist()})
 pq.write_table(table, "samples/candidates-text.parquet", store_schema=False)
+
+table = pa.table({"other": pa.array([None, "[0.5, 0.25]"], pa.json_()), "box": BOXES.tolist()})
+pq.write_table(table, "samples/candidates-json.parquet", store_schema=False)
+
+table = pa.table({"other": ["[0.5, 0.25]", "a" * (32 << 20)], "box": BOXES.tolist()})
+pq.write_table(table, "samples/candidates-large-text.parquet", compression="zstd", store_schema=False)

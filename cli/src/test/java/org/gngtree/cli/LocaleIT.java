@@ -23,7 +23,7 @@ class LocaleIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"m\\374nchen.csv", "m\\374nchen.xlsx"})
+    @ValueSource(strings = {"m\\374nchen.csv", "m\\374nchen.xlsx", "m\\374nchen.txt"})
     void refusesUndecodableNameOfADataFile(String escapedName) throws IOException, InterruptedException {
         assertThat(buildIndex("LANG=C.UTF-8", escapedName).err()).contains("the path is not valid UTF-8");
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -29,6 +30,11 @@ final class ParquetReader extends RecordReader {
 
     /** Several files are inspected at a time, and their estimates exclude the unselected columns. */
     private static final DecoderLimit TEXT_SAMPLE_LIMIT = new DecoderLimit(DecoderLimit.HEAP.maxBytes() / 32, "");
+
+    /** Long vectors as text make large pages. Only the thread that holds {@link #LARGE_SAMPLE_LOCK} decodes those. */
+    private static final DecoderLimit LARGE_SAMPLE_LIMIT = new DecoderLimit(DecoderLimit.HEAP.maxBytes() / 4, "");
+
+    private static final Object LARGE_SAMPLE_LOCK = new Object();
 
     /** Hardwood announces its SIMD support at level INFO. The field keeps the weakly held logger alive. */
     private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -118,11 +124,22 @@ final class ParquetReader extends RecordReader {
         }
     }
 
-    /** Returns the longest list in the first rows of a string column. An unreadable column holds none, since no row needs it. */
+    /** An unreadable column holds no list, since no row needs it. */
     private TextList findTextList(int index) throws IOException {
+        Optional<TextList> list = sampleTextList(index, TEXT_SAMPLE_LIMIT);
+        if (list.isPresent()) {
+            return list.get();
+        }
+        synchronized (LARGE_SAMPLE_LOCK) {
+            return sampleTextList(index, LARGE_SAMPLE_LIMIT).orElse(TextList.NONE);
+        }
+    }
+
+    /** Returns the longest list in the first rows of a string column, or nothing if decoding fails before any list. */
+    private Optional<TextList> sampleTextList(int index, DecoderLimit limit) throws IOException {
         RowGroup group = rowGroups.getFirst();
-        TextList longest = TextList.parseText("");
-        try (ParquetDecoder sampleDecoder = new ParquetDecoder(location, TEXT_SAMPLE_LIMIT)) {
+        TextList longest = TextList.NONE;
+        try (ParquetDecoder sampleDecoder = new ParquetDecoder(location, limit)) {
             ParquetColumn column = openColumn(group, index, sampleDecoder);
             for (int row = 0; row < Math.min(TEXT_SAMPLE_ROW_COUNT, group.numRows()); row++) {
                 TextList list = TextList.parseText(Objects.requireNonNullElse(column.readLabel(), ""));
@@ -132,8 +149,10 @@ final class ParquetReader extends RecordReader {
             throw exception;
         } catch (IOException | RuntimeException exception) {
             InvalidVectorFileException.rethrowSourceFailure(exception);
+
+            return Optional.of(longest).filter(list -> list.length() > 0);
         }
-        return longest;
+        return Optional.of(longest);
     }
 
     @Override

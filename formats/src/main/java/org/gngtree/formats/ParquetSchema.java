@@ -54,8 +54,9 @@ final class ParquetSchema {
     /** Returns the string columns that could hold the vector as text, instead of the default list of {@code selection}. */
     int[] listTextCandidates(ColumnSelection selection, ReadOptions options) {
         return Arrays.stream(selection.listOtherCandidates(names, options))
-                .filter(index ->
-                        elementLevels[index] == 0 && columns.get(index).logicalType() instanceof LogicalType.StringType)
+                .filter(index -> columns.get(index).maxRepetitionLevel() == 0)
+                .filter(index -> columns.get(index).logicalType() instanceof LogicalType.StringType
+                        || columns.get(index).logicalType() instanceof LogicalType.JsonType)
                 .toArray();
     }
 

@@ -66,10 +66,12 @@ abstract class RecordReader implements RowReader {
 
     /**
      * Refuses the default list column if {@code list}, in the column {@code name}, resembles a vector more: it is longer,
-     * or only it has fractions. A location such as {@code (52.5, 13.4)} passes. Must follow {@link #addValue}.
+     * or at least half as long while only it has fractions. Must follow {@link #addValue}.
      */
     final void checkTextList(String name, TextList list) throws InvalidVectorFileException {
-        if (valueCount > 0 && (list.length() > valueCount || (list.hasFractions() && !firstRowHasFractions))) {
+        boolean onlyListHasFractions = list.hasFractions() && !firstRowHasFractions;
+        if (valueCount > 0
+                && (list.length() > valueCount || (onlyListHasFractions && 2 * list.length() >= valueCount))) {
             throw createAmbiguityError(name);
         }
     }

@@ -5,19 +5,23 @@ import java.util.regex.Pattern;
 
 /**
  * The numbers of a list that is printed as text in any notation, such as {@code (0.5, 1)}, <code>{0.5,1}</code> or
- * {@code tensor([[0.5, 1]])}.
+ * {@code tensor([[0.5, 1]])}, or of at least three fractions without brackets.
  *
  * @param length 0 for any other text
  */
 record TextList(int length, boolean hasFractions) {
-    private static final TextList NONE = new TextList(0, false);
+    static final TextList NONE = new TextList(0, false);
     private static final Pattern START = Pattern.compile("[\\w.]*+[\\[({]");
+    private static final Pattern JOINED_FRACTIONS =
+            Pattern.compile("(-?\\d++\\.\\d++([eE][-+]?\\d++)?([\\s,]++|$)){3}");
     private static final Pattern SEPARATOR = Pattern.compile("np\\.\\w+|[\\s,\\[\\](){}]");
 
-    static TextList parseText(String text) {
-        if (text.isEmpty()
-                || "])}".indexOf(text.charAt(text.length() - 1)) < 0
-                || !START.matcher(text).lookingAt()) {
+    static TextList parseText(String paddedText) {
+        String text = paddedText.strip();
+        boolean isBracketed = !text.isEmpty()
+                && "])}".indexOf(text.charAt(text.length() - 1)) >= 0
+                && START.matcher(text).lookingAt();
+        if (!isBracketed && !JOINED_FRACTIONS.matcher(text).lookingAt()) {
             return NONE;
         }
         List<String> tokens =

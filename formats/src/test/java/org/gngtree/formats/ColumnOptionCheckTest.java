@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.gngtree.formats.storage.InputFile;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ColumnOptionCheckTest {
     @TempDir
@@ -52,6 +54,18 @@ class ColumnOptionCheckTest {
             assertThat(VectorFiles.inspectFiles(List.of(matrix), ignoreColumn("name"), List.of(other)))
                     .hasSize(1);
         }
+    }
+
+    @Test
+    @ExpectedToFail("K171: beside a table, the options do not show whether they are meant for a matrix too")
+    void refusesAxisNumbersForAMatrixBesideATable() throws IOException {
+        InputFile matrix =
+                LocalFile.describeFile(SampleRows.writeFile(directory.resolve("a.npy"), SampleRows.createRows()));
+        InputFile table = LocalFile.describeFile(Files.writeString(directory.resolve("a.csv"), "0.5,1.5\n"));
+        ReadOptions options = new ReadOptions(List.of("2", "1"), List.of(), null, null, null);
+
+        assertThatThrownBy(() -> VectorFiles.inspectFiles(List.of(matrix, table), options))
+                .hasMessageContaining("--vector-column");
     }
 
     private static ReadOptions ignoreColumn(String name) {

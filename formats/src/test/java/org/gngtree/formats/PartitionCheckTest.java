@@ -10,9 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.InputLocations;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionCheckTest {
     @TempDir
@@ -53,6 +56,27 @@ class PartitionCheckTest {
         assertThat(SampleRows.readValues(VectorFiles.open(inputs, ReadOptions.DEFAULT)))
                 .startsWith(0.5f, 0.25f);
         assertThat(messages).singleElement().asString().endsWith("partition columns in directory names (1): z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/a.csv"})
+    void reportsPartitionsOfPathsThatAShellHasExpanded(String suffix) throws IOException {
+        writePartitions("10", "20", "a.csv", "x,y;0.5,0.25");
+        messages.clear();
+
+        new InputLocations(null, VectorFormat::isVectorFile, messages::add)
+                .expandLocations(List.of(directory + "/z=10" + suffix, directory + "/z=20" + suffix));
+
+        assertThat(messages).singleElement().asString().endsWith("partition columns in directory names (1): z");
+    }
+
+    @Test
+    @ExpectedToFail("K173: a partition column of integer coordinates equals one of keys")
+    void refusesIntegerCoordinateInPartitions() throws IOException {
+        List<InputFile> inputs = writePartitions("10", "20", "a.csv", "x,y;0.5,0.25");
+
+        assertThatThrownBy(() -> VectorFiles.open(inputs, ReadOptions.DEFAULT))
+                .hasMessageContaining("partition column 'z'");
     }
 
     private List<InputFile> writePartitions(String firstValue, String secondValue, String fileName, String lines)

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The default vector is never chosen beside, or within, data that cannot be read. */
 class VectorCandidatesTest {
@@ -26,7 +27,8 @@ class VectorCandidatesTest {
                 "arrays.npz",
                 "lists.npz",
                 "tuples.npz",
-                "text.parquet"
+                "text.parquet",
+                "json.parquet"
             })
     void unreadableColumnOfVectorsIsAmbiguous(String name) throws IOException {
         assertAmbiguous(SampleRows.getResource("candidates-" + name), 10, 20, 30, 40);
@@ -38,6 +40,8 @@ class VectorCandidatesTest {
                 "[0.5, 0.25]",
                 "(0.5, 0.25)",
                 "{1,2,3}",
+                "0.5,-0.25,1.5e-05",
+                "0.5 0.25 1.0",
                 "tensor([[0.5, 0.25]])",
                 "(np.float32(0.5), np.float32(1))"
             })
@@ -58,6 +62,22 @@ class VectorCandidatesTest {
         for (Path file : writeTextFiles(text, "[0.5, 2]")) {
             assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT)).containsExactly(0.5f, 2, 0.5f, 2);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(52.5, 13.4)", "1,234,567,890,123,456.5", "1 2 3 4 5 6"})
+    void metadataBesideIntegersIsNoCandidate(String text) throws IOException {
+        for (Path file : writeTextFiles(text, "[0, 0, 0, 0, 7]")) {
+            assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT))
+                    .hasSize(10)
+                    .endsWith(7);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K170: a vector in an unknown encoding equals metadata")
+    void encodedVectorIsAmbiguous() throws IOException {
+        assertAmbiguous(writeTextFiles("AAAAPwAAgD4=", "[10, 20]").getFirst(), 10, 20, 10, 20);
     }
 
     @Test

@@ -34,10 +34,10 @@ final class DataFiles {
 
     /** Returns whether a file has the extension or magic number of a data format, is JSON Lines or an array of records, or starts with mostly numbers or with several vectors. */
     static boolean resemblesData(FileTree tree, String location) throws IOException {
-        if (AUXILIARY_NAME.matcher(location).matches() || !tree.isFile(location)) {
+        if (hasAuxiliaryName(location) || !tree.isFile(location)) {
             return false;
         }
-        if (hasDataExtension(location)) {
+        if (DATA_NAME.matcher(location).matches()) {
             return true;
         }
         String prefix;
@@ -58,8 +58,8 @@ final class DataFiles {
                 || (prefix.strip().startsWith("{") && hasVectors(prefix));
     }
 
-    static boolean hasDataExtension(String location) {
-        return DATA_NAME.matcher(location).matches();
+    static boolean hasAuxiliaryName(String location) {
+        return AUXILIARY_NAME.matcher(location).matches();
     }
 
     /** Returns whether {@code json} has several arrays of fractional numbers with the same length. */

@@ -57,6 +57,12 @@ public final class InputLocations {
             }
             files.addAll(matches);
         }
+        reportPaths(
+                "omitted the values of partition columns in directory names",
+                files.stream()
+                        .flatMap(file -> PartitionPaths.parseValues(file.getLocation()).keySet().stream())
+                        .distinct()
+                        .toList());
         return omitAliases(files);
     }
 
@@ -168,19 +174,13 @@ public final class InputLocations {
             checkOmission(tree, directory, path);
         }
         reportPaths(directory + ": omitted files that are hidden or are not vector files", selection.omittedPaths);
-        reportPaths(
-                directory + ": omitted the values of partition columns in directory names",
-                selection.selectedPaths.stream()
-                        .flatMap(path -> PartitionPaths.parseValues(path).keySet().stream())
-                        .distinct()
-                        .toList());
         return files;
     }
 
     private static void checkOmission(FileTree tree, String directory, String path) throws IOException {
         // Spark's temporary rows are in directories that start with _, and its files with such names hold no rows.
         boolean isHiddenOnlyByUnderscore = isVisible(path.replaceFirst("(^|/)_(?=[^/]*$)", "$1-"));
-        if (isHiddenOnlyByUnderscore && DataFiles.hasDataExtension(path)) {
+        if (isHiddenOnlyByUnderscore && !DataFiles.hasAuxiliaryName(path)) {
             checkEncoding(tree, directory + path);
         }
         if (isHiddenOnlyByUnderscore && DataFiles.resemblesData(tree, directory + path)) {
