@@ -11,7 +11,7 @@
 | Format | Candidate |
 |---|---|
 | CSV | A bracketed list of several numbers in any row |
-| CSV, JSON Lines, Parquet | A list as text in any notation, if it is longer than the vector or only it has fractions |
+| CSV, JSON Lines, Parquet | A list as text in any notation, if it is longer than the vector, or at least half as long while only it has fractions |
 | `.npz` | An object array whose first value is an array, or a list or tuple of numbers |
 | `.npz`, HDF5 | Records with a field that is an array |
 
@@ -19,6 +19,16 @@
 Counting every list as text would refuse a location such as `(52.5, 13.4)`. Records of scalars beside a matrix stay metadata, like the scalar columns beside a list.
 jHDF cannot parse the records of `libver="latest"`. Counting all of those refused valid files of `RandomFilesIT`, so `Hdf5Types` reads the datatype itself.
 
-**Cost.** The inspection of a Parquet file with a default list column decodes the first 100 rows of each string column. It skips a column whose pages need more than 1/32 of the heap.
+**Cost.** The inspection of a Parquet file with a default list column decodes the first 100 rows of each string column. Pages above 1/32 of the heap are decoded one column at a time, and those above 1/4 are skipped.
 
-**Test.** `VectorCandidatesTest`.
+**Gaps of the first fix,** found by an independent model tester (connectors):
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The boxes replaced 6,000 embeddings as text in Parquet | Their page exceeded 1/32 of the heap | The second attempt with 1/4 |
+| They replaced joined text such as `0.1,0.2,0.3`, and Parquet's type JSON | Only brackets and the type STRING counted | Both count |
+| A location refused 64 integers, or a first row of zeros | Two fractions outweighed any number of integers | The text must be half as long |
+
+**Open.** Bytes, Base64 and most pickled objects cannot be told from metadata such as thumbnails, and refusing every further column would refuse ordinary tables.
+
+**Test.** `VectorCandidatesTest`, in which `encodedVectorIsAmbiguous` is expected to fail, and `DefaultVectorIT`.

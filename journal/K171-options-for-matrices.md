@@ -11,4 +11,6 @@ A refusal per file was rejected: `--ignore-column id a.csv b.npy` is a valid com
 
 **Cost.** With `--ignore-column`, the metadata of `.npz` and HDF5 files is read once more, up to the first file that has the name.
 
-**Test.** `ColumnOptionCheckTest`.
+**Open.** In such a command, an option that is meant for the matrix too cannot be told from one that is not.
+
+**Test.** `ColumnOptionCheckTest`, in which `refusesAxisNumbersForAMatrixBesideATable` is expected to fail.

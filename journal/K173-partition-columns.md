@@ -6,7 +6,7 @@
 
 **Cause.** The values exist only in directory names such as `z=0.5`, which nothing examined.
 
-**Fix.** The expansion of a directory or glob names its partition columns in a message. `PartitionCheck` refuses the files of any table format if the vector is all scalar
+**Fix.** A message names the partition columns in the paths of all inputs. `PartitionCheck` refuses the files of any table format if the vector is all scalar
 columns and a partition column has several values, one of them fractional. `--ignore-column` accepts the name of a partition column.
 
 **Rejected.** Refusing every partition column, or every numeric one, would refuse `date=2027-01-01`, `year=2027` and `shard=3`, which are keys and were read rightly.
@@ -14,4 +14,6 @@ An integer coordinate such as `dose=10` cannot be told from those, so it gets on
 
 **Cost.** Directories such as `lr=0.1` and `lr=0.01` with scalar columns need `--ignore-column lr`.
 
-**Test.** `PartitionCheckTest`.
+**Gap of the first fix.** An independent model tester (connectors) got no message after a shell had expanded `data/*`, because only the paths below an argument were parsed.
+
+**Test.** `PartitionCheckTest`, in which `refusesIntegerCoordinateInPartitions` is expected to fail.

@@ -9,6 +9,9 @@ A file name in Latin-1 gave "no such file or directory". No wrong data was store
 
 **Fix.** The launcher asks `locale charmap`, and sets `LC_ALL=C.UTF-8` if that prints ASCII or a warning. A directory with a data file whose path cannot be decoded is refused with that cause.
 
-**Cost.** One more process at the start of a command.
+**Gap of the first fix.** An independent model tester (connectors) found that a `.txt` file of rows with such a name was omitted, because its contents cannot be examined.
+Now only hidden files and known auxiliary extensions, such as `.md`, may have such a name.
+
+**Cost.** One more process at the start of a command. A description with an undecodable `.txt` name must be renamed.
 
 **Test.** `LocaleIT`.
