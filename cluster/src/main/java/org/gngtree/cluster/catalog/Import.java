@@ -107,16 +107,22 @@ public record Import(
                 chunkCount);
     }
 
-    /** The fields of the same names in {@link org.gngtree.api.ImportRequest}, and the schema of the rows. */
+    /**
+     * The fields of the same names in {@link org.gngtree.api.ImportRequest}, and the schema of the rows.
+     *
+     * @param workerReaderVersion the version of the workers' file readers when the import was opened; null once it is
+     *     closed, and up to catalog format 4
+     */
     public record Options(
             long expectedRowCount,
             boolean resumable,
             RowSchema schema,
-            @Nullable Integer readerVersion) {
+            @Nullable Integer readerVersion,
+            @Nullable Integer workerReaderVersion) {
         public static final Options DEFAULT = createClosed(null);
 
         private static Options createClosed(@Nullable Integer readerVersion) {
-            return new Options(0, true, RowSchema.NONE, readerVersion);
+            return new Options(0, true, RowSchema.NONE, readerVersion, null);
         }
     }
 

@@ -43,6 +43,9 @@ public final class ImportService {
     /** Leaves a margin below the largest entry of the replicated log. */
     private static final int MAX_COMPRESSED_REQUEST_BYTES = 3 << 20;
 
+    /** Raise this when a release's workers read any file differently, so that it commits no chunk of earlier ones. */
+    private static final int WORKER_READER_VERSION = 1;
+
     private final NodeContext node;
     private final CatalogClient catalogClient;
     private final ImportChecker checker;
@@ -82,6 +85,7 @@ public final class ImportService {
                         schema.normalized(),
                         command.options().resumable()),
                 command);
+        opened = abortIfReadersChanged(opened);
         // A key of catalog format 4 or older has no digest of these parameters.
         if (opened.state() == Import.State.OPEN && !opened.options().schema().equals(schema)) {
             throw new ApiException(
@@ -107,6 +111,25 @@ public final class ImportService {
                 List.copyOf(opened.chunks().keySet()),
                 listChunkEndpoints(opened.id()),
                 unacknowledgedImports);
+    }
+
+    /**
+     * Aborts {@code stored} if it is an open import of files whose chunks the workers of another release may have read.
+     * Returns its resulting state.
+     */
+    private Import abortIfReadersChanged(Import stored) {
+        boolean hasFiles = !stored.files().fingerprints().isEmpty()
+                || stored.chunks().values().stream().anyMatch(chunk -> chunk.fileName() != null);
+        if (stored.state() != Import.State.OPEN
+                || !hasFiles
+                || Objects.equals(stored.options().workerReaderVersion(), WORKER_READER_VERSION)) {
+            return stored;
+        }
+        catalogClient.submitCommand(new ImportCommands.AbortImport(
+                stored.id(),
+                "it was opened before an upgrade that changed the file readers, so its chunks may be misread;"
+                        + " import the files again"));
+        return catalogClient.getCatalog().requireImport(stored.id());
     }
 
     /** A client without a reader version may ignore {@code earlierImports}, and would append their files again. */
@@ -151,7 +174,12 @@ public final class ImportService {
 
     /** Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. */
     public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount) {
-        int lostFileCount = runRecordingRefusal(request, () -> checker.dropLostChunks(importId));
+        int lostFileCount = runRecordingRefusal(request, () -> {
+            int droppedFileCount = checker.dropLostChunks(importId);
+            // The check has read the latest catalog.
+            abortIfReadersChanged(catalogClient.getCatalog().requireImport(importId));
+            return droppedFileCount;
+        });
         try {
             catalogClient.submitCommand(request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount)));
         } catch (ApiException error) {
@@ -252,7 +280,8 @@ public final class ImportService {
                 request.expectedRowCount(),
                 !Boolean.FALSE.equals(request.resumable()),
                 new RowSchema(columnNames, Boolean.TRUE.equals(request.normalized())),
-                request.readerVersion());
+                request.readerVersion(),
+                WORKER_READER_VERSION);
     }
 
     private static Import.SourceFiles validateFiles(ImportRequest request) {
