@@ -94,6 +94,11 @@ public final class BlobStore {
         return intactFiles.listNames(kind);
     }
 
+    /** Returns the names of the files that have failed a read, and have been neither replaced nor deleted since. */
+    List<String> listDamagedNames() {
+        return intactFiles.listDamagedNames();
+    }
+
     /** Returns a number that changes whenever a file is added, removed or found damaged. */
     public long getChangeCount() {
         return intactFiles.getChangeCount();

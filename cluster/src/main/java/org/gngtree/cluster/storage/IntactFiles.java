@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,6 +34,7 @@ final class IntactFiles {
     private final Disk disk;
     private final Map<String, Entry> entries = new ConcurrentHashMap<>();
     private final Map<BlobKind, Set<String>> namesByKind = new ConcurrentHashMap<>();
+    private final Set<String> damagedNames = new ConcurrentSkipListSet<>();
     private final AtomicLong changeCount = new AtomicLong();
 
     /** Orders additions and deletions. It is fair, so that a series of deletions does not delay a commit. */
@@ -69,6 +71,10 @@ final class IntactFiles {
         return namesByKind.computeIfAbsent(kind, _ -> ConcurrentHashMap.newKeySet());
     }
 
+    List<String> listDamagedNames() {
+        return List.copyOf(damagedNames);
+    }
+
     long getChangeCount() {
         return changeCount.get();
     }
@@ -77,6 +83,7 @@ final class IntactFiles {
     void loadFiles() throws IOException {
         Set<String> fileNames = new HashSet<>(disk.listFiles());
         for (String name : scanDirectory()) {
+            damagedNames.add(name); // Until addFile succeeds.
             try {
                 if (!fileNames.contains(MARKER_PREFIX + name)) {
                     addFile(name);
@@ -104,6 +111,7 @@ final class IntactFiles {
         try (ByteSource source = disk.openFile(name)) {
             deleteMarker(MARKER_PREFIX + name);
             entries.put(name, new Entry(source.getSize(), ++lastGeneration));
+            damagedNames.remove(name);
             Stream.of(BlobKind.values())
                     .filter(kind -> kind.matchesName(name))
                     .forEach(kind -> getNames(kind).add(name));
@@ -118,6 +126,7 @@ final class IntactFiles {
         try {
             disk.deleteFile(name);
             removeEntry(name);
+            damagedNames.remove(name);
             changeCount.incrementAndGet();
         } finally {
             directoryLock.unlock();
@@ -130,6 +139,7 @@ final class IntactFiles {
         try {
             if (getGeneration(name) == generation && removeEntry(name)) {
                 LOG.warn("File {} is damaged: {}", name, reason);
+                damagedNames.add(name);
                 createMarker(MARKER_PREFIX + name);
                 changeCount.incrementAndGet();
             }

@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobNames;
 import org.gngtree.cluster.catalog.BuildKey;
@@ -22,6 +23,7 @@ import org.gngtree.cluster.runtime.Memoizer;
 import org.gngtree.cluster.runtime.RequestMemory;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
+import org.gngtree.core.io.Checksums;
 import org.gngtree.core.search.ShardRouter;
 import org.gngtree.core.shard.Manifest;
 
@@ -136,8 +138,25 @@ public final class ManifestCache {
         forwardedPieces.removePieces(_ -> false);
     }
 
+    /** Stores {@code blob} from any member's copy, or else from the resident manifest. Returns whether that succeeded. */
+    boolean restoreFile(Blob blob) {
+        return Tasks.tryAction("Fetching " + blob.name(), () -> transfer.fetchBlob(withAllSources(blob)))
+                || Tasks.tryAction("Rewriting " + blob.name(), () -> storeResidentManifest(blob));
+    }
+
+    private Blob storeResidentManifest(Blob blob) {
+        byte[] contents = manifests
+                .findManifest(blob.name())
+                .map(loaded -> node.scheduler().runWork(Scheduler.WorkClass.DISK, loaded.manifest()::toBytes))
+                .filter(bytes ->
+                        bytes.length == blob.size() && Checksums.computeCrc(bytes, 0, bytes.length) == blob.checksum())
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.UNAVAILABLE, "no resident manifest has the size and checksum of " + blob.name()));
+        return store.storeBytes(blob.name(), contents);
+    }
+
     /** Returns {@code blob} with every member as a possible source, after its replicas. */
-    Blob withAllSources(Blob blob) {
+    private Blob withAllSources(Blob blob) {
         return blob.withReplicas(Stream.concat(blob.replicas().stream(), node.getCatalog().members().keySet().stream())
                 .distinct()
                 .toList());

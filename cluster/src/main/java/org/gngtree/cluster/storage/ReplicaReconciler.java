@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
@@ -134,13 +135,24 @@ public final class ReplicaReconciler {
 
     private void fetchMissingBlobs() {
         merger.retainBlobs(report.missingBlobs());
-        node.tasks().mapParallel(List.copyOf(report.missingBlobs()), FETCH_CONCURRENCY, name -> {
+        // Every node keeps a copy of a manifest, although the catalog lists only some workers.
+        List<String> names = Stream.concat(
+                        report.missingBlobs().stream(),
+                        store.listDamagedNames().stream().filter(BlobKind.MANIFEST::matchesName))
+                .distinct()
+                .toList();
+        node.tasks().mapParallel(names, FETCH_CONCURRENCY, name -> {
             Blob blob = node.getCatalog().blobs().get(name);
-            if (blob == null || store.hasBlob(blob) || !blob.replicas().contains(node.getName())) {
+            if (blob == null || store.hasBlob(blob)) {
                 return false;
             }
-            Blob sources = isBroadcast(name) ? manifests.withAllSources(blob) : blob;
-            return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(sources))
+            if (isBroadcast(name)) {
+                return manifests.restoreFile(blob);
+            }
+            if (!blob.replicas().contains(node.getName())) {
+                return false;
+            }
+            return Tasks.tryAction("Fetching " + name, () -> transfer.fetchBlob(blob))
                     || (BlobKind.LABELS.matchesName(name)
                             && Tasks.tryAction("Merging " + name, () -> merger.mergeReplicas(blob)));
         });
