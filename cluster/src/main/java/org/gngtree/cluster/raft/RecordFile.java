@@ -10,18 +10,32 @@ import org.gngtree.core.io.DurableFiles;
 import org.slf4j.LoggerFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
-/** A file with the big-endian CRC32C of a CBOR value, followed by that value. Polls restore a value that is lost. */
+/**
+ * A file with the big-endian CRC32C of a CBOR value, followed by that value. Polls restore only a value that another
+ * member knows, so the file has a copy, which is written first and is therefore never older.
+ */
 record RecordFile<T>(Path file, Class<T> type) {
     private static final CBORMapper MAPPER = new CBORMapper();
 
-    /** Returns nothing if the file is missing or damaged. */
+    /** Restores a damaged file from its copy. Returns nothing if the file is missing, or both are damaged. */
     Optional<T> readValue() throws IOException {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
-        byte[] bytes = Files.readAllBytes(file);
+        Optional<T> value = decodeFile(file);
+        if (value.isEmpty() && Files.exists(getCopyFile())) {
+            value = decodeFile(getCopyFile());
+            if (value.isPresent()) {
+                DurableFiles.writeFile(file, Files.readAllBytes(getCopyFile()));
+            }
+        }
+        return value;
+    }
+
+    private Optional<T> decodeFile(Path path) throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
         if (bytes.length <= Integer.BYTES || ByteBuffer.wrap(bytes).getInt() != computeChecksum(bytes)) {
-            LoggerFactory.getLogger(RecordFile.class).warn("Ignoring {}, which is corrupt or truncated", file);
+            LoggerFactory.getLogger(RecordFile.class).warn("Ignoring {}, which is corrupt or truncated", path);
             return Optional.empty();
         }
         return Optional.of(MAPPER.readValue(bytes, Integer.BYTES, bytes.length - Integer.BYTES, type));
@@ -30,8 +44,13 @@ record RecordFile<T>(Path file, Class<T> type) {
     void writeValue(T value) throws IOException {
         byte[] encoded = MAPPER.writeValueAsBytes(value);
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + encoded.length).put(Integer.BYTES, encoded);
-        DurableFiles.writeFile(
-                file, content.putInt(computeChecksum(content.array())).array());
+        byte[] bytes = content.putInt(computeChecksum(content.array())).array();
+        DurableFiles.writeFile(getCopyFile(), bytes);
+        DurableFiles.writeFile(file, bytes);
+    }
+
+    private Path getCopyFile() {
+        return file.resolveSibling(file.getFileName() + ".copy");
     }
 
     private static int computeChecksum(byte[] bytes) {

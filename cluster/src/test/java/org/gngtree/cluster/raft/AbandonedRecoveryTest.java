@@ -176,6 +176,26 @@ class AbandonedRecoveryTest {
         }
     }
 
+    @Test
+    void supersededEpochsSurviveADamagedEpochFile() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(1);
+            group.stopMembers(0, 1, 2);
+            RatisLog.forceRecovery(group.createOptions(0));
+            RatisLog.forceRecovery(group.createOptions(0));
+            Set<Long> expectedEpochs = readSupersededEpochs(group);
+            Path file = group.getLayout(0).getEpochFile();
+            byte[] intactBytes = Files.readAllBytes(file);
+            byte[] damagedBytes = intactBytes.clone();
+            damagedBytes[damagedBytes.length / 2] ^= 4;
+
+            Files.write(file, damagedBytes);
+
+            assertThat(readSupersededEpochs(group)).isNotEmpty().isEqualTo(expectedEpochs);
+            assertThat(file).hasBinaryContent(intactBytes);
+        }
+    }
+
     /** Member 2 misses the second of two recoveries. Release 0.3.0 wrote no epoch file. */
     @Test
     void completedRecoveryWithoutEpochFileSupersedesLowerEpochs() throws IOException {
@@ -216,6 +236,12 @@ class AbandonedRecoveryTest {
 
             assertThat(abandoned.yieldsTo(completed)).isTrue();
         }
+    }
+
+    private static Set<Long> readSupersededEpochs(LoopbackGroup group) throws IOException {
+        return MemberStorage.openStorage(group.createOptions(0), false)
+                .getState()
+                .supersededEpochs();
     }
 
     private static void deleteEpochFiles(LoopbackGroup group) throws IOException {
