@@ -113,6 +113,31 @@ class FailedDiskTest {
     }
 
     @Test
+    void buildSoonReportsThatItWaitsForTheLastReplicaOnADiskThatHangs() {
+        scripted.runScenario(() -> {
+            SimulatedNode holder = importChunk();
+            Blob chunk = scripted.findFirstChunk();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            scripted.listHolders(chunk).stream()
+                    .filter(node -> !node.equals(holder))
+                    .forEach(node -> node.getMachine()
+                            .getDisk()
+                            .getFiles()
+                            .get(chunk.name())
+                            .invertByte(0));
+            scripted.client.sleep(Duration.ofSeconds(45));
+
+            long buildId = scripted.builds.submitBuild(scripted.dataset);
+            scripted.client.sleep(Duration.ofSeconds(20));
+
+            assertThat(scripted.builds.getStatus(buildId).waitingReason()).isNotNull();
+            failingMethods.clear();
+            scripted.builds.awaitBuild(buildId);
+        });
+    }
+
+    @Test
     void deletesTemporaryFilesOnceTheDiskIsWritableAgain() {
         scripted.runScenario(() -> {
             SimulatedDisk disk = importChunk().getMachine().getDisk();

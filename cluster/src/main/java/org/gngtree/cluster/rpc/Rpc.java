@@ -40,6 +40,7 @@ public final class Rpc {
     private final TrafficMeter trafficMeter = new TrafficMeter();
 
     private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
+    private volatile BooleanSupplier isDiskHung = () -> false;
 
     public Rpc(String localAddress, Transport transport, Tasks tasks, long heapBytes) {
         this.maxQueuedBytes = Math.min(MAX_QUEUED_BYTES, (long) (heapBytes * MemoryPool.SEND_QUEUE_FRACTION));
@@ -95,8 +96,8 @@ public final class Rpc {
                 .decoder()
                 .andThen(handler)
                 .andThen(method.replyCodec().encoder());
-        handlers.put(
-                method.name(),
+        addHandler(
+                method,
                 request -> tasks.forkTask(() -> {
                     byte[] reply = chain.apply(request);
                     trafficMeter.addBulkBytes(method, reply.length, request.length);
@@ -106,10 +107,28 @@ public final class Rpc {
 
     /** Registers a handler that runs on the transport's thread, so it must not block. Its traffic is not metered. */
     public <Q, R> void registerAsyncHandler(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        handlers.put(
-                method.name(),
+        addHandler(
+                method,
                 request -> handler.apply(method.requestCodec().decoder().apply(request))
                         .thenApply(method.replyCodec().encoder()));
+    }
+
+    /** While {@code isDiskHung} holds, this node counts as unreachable for calls that would wait for {@link RpcMethod#LONG_TIMEOUT}. */
+    public void setDiskCheck(BooleanSupplier isDiskHung) {
+        this.isDiskHung = isDiskHung;
+    }
+
+    private void addHandler(RpcMethod<?, ?> method, Function<byte[], CompletableFuture<byte[]>> handler) {
+        boolean isLong = method.timeout().equals(RpcMethod.LONG_TIMEOUT);
+        handlers.put(
+                method.name(),
+                request -> isLong && isDiskHung.getAsBoolean()
+                        ? createUnreachableReply("its disk hangs")
+                        : handler.apply(request));
+    }
+
+    private static CompletableFuture<byte[]> createUnreachableReply(String reason) {
+        return CompletableFuture.completedFuture(encodeError(new ErrorReply(ErrorCode.UNAVAILABLE, reason, true)));
     }
 
     /** Accepts the requests for node {@code nodeName}, and serves them once {@code readiness} has completed. */
@@ -117,8 +136,7 @@ public final class Rpc {
         transport.startListening((target, request) -> {
             String method = removeDestination(target);
             if (!target.equals(method) && !target.equals(addDestination(method, nodeName))) {
-                return CompletableFuture.completedFuture(encodeError(
-                        new ErrorReply(ErrorCode.UNAVAILABLE, "the address now belongs to " + nodeName, true)));
+                return createUnreachableReply("the address now belongs to " + nodeName);
             }
             return readiness.thenCompose(_ -> dispatchRequest(method, request)).exceptionally(Rpc::encodeError);
         });
@@ -231,7 +249,7 @@ public final class Rpc {
     private static <R> R decodeReply(String address, RpcMethod<?, R> method, byte[] reply) {
         if (isErrorReply(reply)) {
             ErrorReply error = ERROR_CODEC.decoder().apply(reply);
-            throw error.isMisdirected()
+            throw error.isUnreachable()
                     ? createUnreachableError(address, new IOException(error.message()))
                     : new ApiException(error.code(), error.message());
         }
@@ -262,6 +280,6 @@ public final class Rpc {
         return reply;
     }
 
-    /** With {@code isMisdirected}, the request named another node than the one that has received it. */
-    private record ErrorReply(ErrorCode code, String message, boolean isMisdirected) {}
+    /** With {@code isUnreachable}, the caller treats the error like a missing reply. */
+    private record ErrorReply(ErrorCode code, String message, boolean isUnreachable) {}
 }

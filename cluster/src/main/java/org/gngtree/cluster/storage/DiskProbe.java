@@ -37,6 +37,11 @@ public final class DiskProbe {
         return isHung || !isReadable;
     }
 
+    /** Returns whether the running probe has exceeded its timeout. */
+    public boolean isHung() {
+        return isHung;
+    }
+
     /** Returns whether the write of the last finished probe succeeded. */
     boolean isWritable() {
         return isWritable;
