@@ -16,7 +16,7 @@ of the dataset's first file, or of the dataset. Files with an uncommented header
 
 **What remains.** The words are not recorded: `# a b c` above two columns is also a title above a headerless file, and does not say where a name ends. So, as in
 [K124](K124-unrecorded-names.md), nothing holds the order once the first file is gone, and queries are compared only with recorded names. With `--header=true`, the first row below such a line is
-taken for a header of numbers. These are listed with [K7](K7-ambiguous-text.md).
+taken for a header of numbers, as `400 500` must be below a title. These are listed with [K7](K7-ambiguous-text.md).
 
 **Tests.** `TitleOrderTest` and `RepeatedImportIT.headerWithoutOneNamePerColumnIsComparedWithThatOfTheFirstFile`.
-`reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted` is expected to fail.
+`reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted` and `headerOptionKeepsTheFirstRow` are expected to fail.

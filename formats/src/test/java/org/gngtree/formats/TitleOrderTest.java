@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A header that does not split into one name per column still protects the order of the axes. */
 class TitleOrderTest {
@@ -65,6 +66,15 @@ class TitleOrderTest {
             assertThat(openFiles(headers, options.withColumnOrder(axisNames)).getRowCount())
                     .isEqualTo(2);
         }
+    }
+
+    @Test
+    @ExpectedToFail("K7: with --header=true, the first row below such a line has the form of a header of numbers")
+    void headerOptionKeepsTheFirstRow() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "# sepal length sepal width" + ROW + "3.5 4.5\n");
+
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of(), null, true, null)))
+                .hasSize(4);
     }
 
     private VectorFiles openFiles(String headers, ReadOptions options) throws IOException {
