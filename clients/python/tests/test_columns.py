@@ -1,5 +1,7 @@
 """Data frames, masked arrays and single values on a real cluster."""
 
+from collections import deque
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -137,6 +139,36 @@ def test_named_tuples_are_matched_to_the_axes(client, new_dataset):
     with pytest.raises(ValueError, match="share only some names"):
         new_dataset.search(next(frame.iloc[:, ::-1].itertuples(index=False)), 1)
     assert new_dataset.import_rows(list(frame.itertuples(index=False))).row_count == 6
+
+
+def list_tuples(frame):
+    return list(frame.itertuples(index=False))
+
+
+@pytest.mark.parametrize("convert", [list_tuples, pd.DataFrame, lambda frame: deque(list_tuples(frame))])
+@pytest.mark.parametrize("names", [["x", "y", "z (mm)"], ["Co", "CO", "z (mm)"]])
+def test_first_import_of_renamed_tuples_records_the_other_names(new_dataset, names, convert):
+    frame = create_frame(names)
+    new_dataset.import_rows(list_tuples(frame))
+
+    with pytest.raises(ValueError, match="not in the dataset's order"):
+        new_dataset.import_rows(convert(frame.iloc[:, [1, 0, 2]]))
+
+    assert new_dataset.import_rows(convert(frame)).row_count == 2
+
+
+def test_index_of_named_tuples_is_refused(new_dataset):
+    with pytest.raises(ValueError, match="index=False"):
+        new_dataset.import_rows(list(create_frame(["x", "y", "z"]).itertuples()))
+
+
+@pytest.mark.xfail(strict=True, reason="K172: itertuples discards the names that are not identifiers")
+def test_permuted_renamed_fields_are_refused(new_dataset):
+    frame = create_frame(["x", "y (mm)", "z (mm)"])
+    new_dataset.import_rows(frame)
+
+    with pytest.raises(ValueError, match="order"):
+        new_dataset.import_rows(list_tuples(frame.iloc[:, [0, 2, 1]]))
 
 
 @pytest.mark.parametrize("backend", ["numpy_nullable", "pyarrow"])

@@ -1,7 +1,7 @@
 """Relates the column names of a data frame to the axes of a dataset, by the rules of docs/input.md."""
 
 import re
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
@@ -29,7 +29,9 @@ class ColumnNames(NamedTuple):
 
 def get_column_names(name: str, values: ArrayLike) -> ColumnNames:
     """Returns the names on the last axis of a data frame, Arrow table, Series, named tuple or list of rows."""
-    if not isinstance(values, list | tuple) or (hasattr(values, "_fields") and values and np.ndim(values[0]) == 0):
+    if not isinstance(values, list | tuple | deque) or (
+        hasattr(values, "_fields") and values and np.ndim(values[0]) == 0
+    ):
         return _read_names(values)
     row_names = {
         _read_names(row)
@@ -62,10 +64,17 @@ def _read_names(values: object) -> ColumnNames:
 
 
 def _read_tuple_names(fields: tuple[str, ...]) -> ColumnNames:
-    renamed_indexes = frozenset(index for index, field in enumerate(fields) if field == f"_{index}")
+    if fields[:1] == ("Index",):
+        raise ValueError("the field Index of a named tuple is no coordinate; use itertuples(index=False) or an array")
+    renamed_indexes = find_renamed_indexes(fields)
     if len(fields) <= 1 or len(renamed_indexes) == len(fields):
         return ColumnNames()
     return ColumnNames(fields, renamed_indexes=renamed_indexes)
+
+
+def find_renamed_indexes(names: Sequence[str]) -> frozenset[int]:
+    """Returns the indexes of the `names` that `itertuples` has replaced by their position."""
+    return frozenset(index for index, text in enumerate(names) if text == f"_{index}")
 
 
 def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) -> list[int] | None:
@@ -84,7 +93,14 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
         return None
     keys, axis_keys = ([text.strip().lower() for text in texts] for texts in (column_names, axis_names))
     if len(keys) == len(axis_keys) and not set(keys).isdisjoint(axis_keys):
-        keys = [axis_keys[index] if index in names.renamed_indexes else key for index, key in enumerate(keys)]
+        # A renamed field or axis stands for its counterpart at the same index.
+        positional_indexes = names.renamed_indexes | {
+            index for index in find_renamed_indexes(axis_names) if keys[index] not in axis_keys
+        }
+        column_names = tuple(
+            axis_names[index] if index in positional_indexes else text for index, text in enumerate(column_names)
+        )
+        keys = [text.strip().lower() for text in column_names]
     # Names such as Co and CO differ only in letter case, so the exact spelling is compared first.
     for columns, axes in ((list(column_names), list(axis_names)), (keys, axis_keys)):
         if columns == axes:
@@ -99,7 +115,7 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
             return None
         relation = "resemble, in another order,"
     raise ValueError(
-        f"the columns of {name}, {list(column_names)}, {relation} the axes of the dataset,"
+        f"the columns of {name}, {list(names.texts)}, {relation} the axes of the dataset,"
         f" {list(axis_names)}; rename them, or pass an array to read the columns by position"
     )
 

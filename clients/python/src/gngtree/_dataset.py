@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import check_array, round_to_float32
-from ._columns import ColumnNames, find_axis_order, get_column_names
+from ._columns import ColumnNames, find_axis_order, find_renamed_indexes, get_column_names
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
@@ -85,13 +85,15 @@ class Dataset:
         """
         array, column_names = check_array("rows", rows, 2), get_column_names("rows", rows)
         axis_order = None
-        with suppress(NotFoundError):
-            axis_order = self._fetch_axis_order("rows", column_names)
-        if axis_order is not None and column_names.renamed_indexes:
+        axis_names: tuple[str, ...] = ()
+        if column_names.texts:
+            with suppress(NotFoundError):
+                axis_names = self.get_status().column_names
+                axis_order = find_axis_order("rows", column_names, axis_names)
+        if axis_order is not None and (column_names.renamed_indexes or find_renamed_indexes(axis_names)):
             raise ValueError(f"the fields of rows, {list(column_names.texts)}, are not in the dataset's order")
         # The cluster stores the names of the first import that has any, and refuses permuted ones.
-        are_generated = column_names.are_default or bool(column_names.renamed_indexes)
-        sent_names = [] if axis_order is None and are_generated else list(column_names.texts)
+        sent_names = [] if axis_order is None and column_names.are_default else list(column_names.texts)
         snapshot = self._generations.get_snapshot()
         options = ImportOptions(file_name, sent_names, normalize, allow_rounding)
         status = import_rows(self._caller, self._path, array, labels, options)
