@@ -25,6 +25,8 @@ NAMES, NUMBERS = np.array([None, "a"], object), np.array([0.5, 1], object)
 for name, vector in {"arrays": VECTORS[0], "lists": VECTORS[0].tolist(), "tuples": (0.5, 0.25)}.items():
     other = np.array([None, np.nan, vector], object)
     np.savez_compressed(f"samples/candidates-{name}.npz", box=BOXES, other=other, names=NAMES, numbers=NUMBERS)
+other, tags = np.array([[], [0.5, 0.25]], object), np.array([[], ["a", "b"]], object)
+np.savez_compressed("samples/candidates-empty-first.npz", box=BOXES, other=other, tags=tags)
 
 table = pa.table({"name": ["a (1)", "b"], "other": [None, "[0.5, 0.25]"], "box": BOXES.tolist()})
 pq.write_table(table, "samples/candidates-text.parquet", store_schema=False)

@@ -135,6 +135,8 @@ final class InputOptions {
     }
 
     VectorFiles openFiles(List<String> locations, Console console) throws IOException {
-        return VectorFiles.open(listFiles(locations, console), getReadOptions());
+        VectorFiles files = VectorFiles.open(listFiles(locations, console), getReadOptions());
+        files.listOmissionMessages().forEach(console::printMessage);
+        return files;
     }
 }

@@ -39,6 +39,7 @@ final class CsvReader extends RecordReader {
         this.layout = layout;
         setColumns(layout.columns());
         otherCandidates = layout.columns().listOtherCandidates(layout.columnNames(), options);
+        Arrays.stream(otherCandidates).mapToObj(layout.columnNames()::get).forEach(this::addOmittedColumn);
         checksQuotedLines = options.hasQuotes() == null;
         Arrays.stream(layout.columns().vectorIndexes()).forEach(vectorColumns::set);
         truncationCheck = new TruncationCheck(location, layout);
@@ -135,11 +136,17 @@ final class CsvReader extends RecordReader {
             String field = index < fields.size() ? CsvRecords.stripField(fields.get(index)) : "";
             String name = layout.columnNames().get(index);
             TextList list = TextList.parseText(field);
-            if (list.length() > 0 && field.startsWith("[")) {
+            if (list.length() > 0 && field.startsWith("[") && !startsWithText(index)) {
                 throw createAmbiguityError(name);
             }
             checkTextList(name, list);
         }
+    }
+
+    /** A column of free text can have a cell that resembles a list, such as a citation. */
+    private boolean startsWithText(int columnIndex) {
+        String field = columnIndex < firstFields.size() ? CsvRecords.stripField(firstFields.get(columnIndex)) : "";
+        return !field.startsWith("[") && !DecimalNumbers.isValue(field) && !DecimalNumbers.isPlaceholder(field);
     }
 
     /** Returns the fields of the next row, or an empty list at the end. */

@@ -106,6 +106,24 @@ final class Hdf5Hierarchy {
         return objects;
     }
 
+    /** Returns the paths of the other links in each group on the way to {@code path}. */
+    List<String> listSiblingPaths(String path) throws InvalidVectorFileException {
+        List<String> paths = new ArrayList<>();
+        String prefix = "";
+        for (PathElement element : splitPath(path, /* isTyped= */ true)) {
+            List<String> names =
+                    listNames(Hdf5Link.listLinks(resolvePath(prefix).getLast()));
+            int index = ColumnSelection.indexOfName(names, element.name);
+            for (int other = 0; other < names.size(); other++) {
+                if (other != index) {
+                    paths.add(prefix + names.get(other));
+                }
+            }
+            prefix += element.name + "/";
+        }
+        return paths;
+    }
+
     /** Returns whether {@code path} names a link, whose target need not be readable. */
     boolean hasLink(String path) {
         int nameOffset = path.lastIndexOf('/') + 1;

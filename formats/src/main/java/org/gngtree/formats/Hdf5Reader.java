@@ -27,6 +27,7 @@ final class Hdf5Reader implements RowReader {
     private final String location;
     private final MonitoredChannel channel;
     private final @Nullable Hdf5Labels labelDataset;
+    private final String omissionMessage;
     private final ElementType elementType;
     private final ByteOrder byteOrder;
     private final int dimension;
@@ -44,6 +45,9 @@ final class Hdf5Reader implements RowReader {
         Hdf5Hierarchy hierarchy = new Hdf5Hierarchy(location, storage);
         String path = hierarchy.selectMatrixPath(options);
         List<Hdf5Object> objects = hierarchy.resolvePath(path);
+        omissionMessage = options.vectorColumns().isEmpty()
+                ? OmittedColumns.formatMessage(path, hierarchy.listSiblingPaths(path), options)
+                : "";
         Hdf5Dataset matrix = new Hdf5Dataset(location, path, objects.getLast());
         if (matrix.getRank() != 2) {
             throw matrix.createError("must have the shape (row count, dimension)");
@@ -114,6 +118,11 @@ final class Hdf5Reader implements RowReader {
     @Override
     public int getDimension() {
         return dimension;
+    }
+
+    @Override
+    public String describeOmittedColumns(ReadOptions options) {
+        return omissionMessage;
     }
 
     @Override

@@ -250,10 +250,11 @@ final class JsonLinesReader extends RecordReader {
 
     private void checkTextLists() throws InvalidVectorFileException {
         for (Map.Entry<String, Object> field : fields.entrySet()) {
-            if (excludedFields != null
-                    && !excludedFields.contains(field.getKey())
-                    && field.getValue() instanceof String text) {
-                checkTextList(field.getKey(), TextList.parseText(text));
+            if (excludedFields != null && !excludedFields.contains(field.getKey())) {
+                addOmittedColumn(field.getKey());
+                if (field.getValue() instanceof String text) {
+                    checkTextList(field.getKey(), TextList.parseText(text));
+                }
             }
         }
     }

@@ -31,11 +31,11 @@ record NpyHeader(String location, String dictionary, long dataOffset) {
     private static final Pattern OBJECT_TYPE = compileEntry("descr", "['\"]\\|O");
 
     /**
-     * The start of the elements of a pickled array, if the first that is not None or NaN is an array, or a list or tuple of
+     * The start of the elements of a pickled array, if the first that is not None, NaN or [] is an array, or a list or tuple of
      * numbers. The opcodes are those of Python's {@code pickletools}: BUILD ends the dtype, and two BINGETs start an array.
      */
     private static final Pattern PICKLED_VECTOR =
-            Pattern.compile("(?s)b[\\x88\\x89]](\\x94|q.)\\(?+(N|G[\\x7f\\xff]\\xf8\\x00{6})*+"
+            Pattern.compile("(?s)b[\\x88\\x89]](\\x94|q.)\\(?+(N|G[\\x7f\\xff]\\xf8\\x00{6}|](\\x94|q.)(?!\\())*+"
                     + "(h.h.K\\x00\\x85|(](\\x94|q.)\\(|\\()([GKMJ\\]]|.{0,24}scalar)|(G.{8}){2,3}[\\x86\\x87])");
 
     private static final int PICKLE_PREFIX_BYTES = 4096;

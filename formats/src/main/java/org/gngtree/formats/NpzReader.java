@@ -29,6 +29,7 @@ final class NpzReader implements RowReader {
     private final Deque<Closeable> resources;
     private final ZipFile archive;
     private final List<String> names;
+    private final String vectorName;
     private final MatrixReader rows;
     private final @Nullable NpyLabels labels;
     private long nextRow;
@@ -38,7 +39,8 @@ final class NpzReader implements RowReader {
         this.resources = resources;
         archive = registerResource(openArchive(location, registerResource(input.openChannel())));
         names = listArrays(archive);
-        rows = openMatrix(selectArray(options));
+        vectorName = selectArray(options);
+        rows = openMatrix(vectorName);
         String labelName = options.labelColumn();
         labels = labelName == null
                 ? null
@@ -65,6 +67,11 @@ final class NpzReader implements RowReader {
     @Override
     public int getDimension() {
         return rows.getDimension();
+    }
+
+    @Override
+    public String describeOmittedColumns(ReadOptions options) {
+        return OmittedColumns.formatMessage(vectorName, names, options);
     }
 
     @Override

@@ -79,6 +79,7 @@ final class ParquetReader extends RecordReader {
         selection = rowGroups.isEmpty() ? null : schema.selectColumns(file.getFileMetaData(), options);
         if (selection != null) {
             setColumns(selection);
+            schema.listOtherNames(selection, options).forEach(this::addOmittedColumn);
         }
     }
 

@@ -51,6 +51,12 @@ final class ParquetSchema {
         return names.get(index);
     }
 
+    List<String> listOtherNames(ColumnSelection selection, ReadOptions options) {
+        return Arrays.stream(selection.listOtherCandidates(names, options))
+                .mapToObj(names::get)
+                .toList();
+    }
+
     /** Returns the string columns that could hold the vector as text, instead of the default list of {@code selection}. */
     int[] listTextCandidates(ColumnSelection selection, ReadOptions options) {
         return Arrays.stream(selection.listOtherCandidates(names, options))

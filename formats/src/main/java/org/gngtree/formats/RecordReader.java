@@ -2,16 +2,22 @@ package org.gngtree.formats;
 
 import java.io.IOException;
 import java.nio.DoubleBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.gngtree.core.data.RowBlock;
 import org.jspecify.annotations.Nullable;
 
 /** The common part of the formats that are decoded one record at a time, and whose first row sets the dimension. */
 abstract class RecordReader implements RowReader {
+    /** Bounds the memory for JSON Lines, in which each row can have new fields. */
+    private static final int MAX_OMITTED_NAME_COUNT = 10_000;
+
     final String location;
 
     private final double[] values = new double[RowBlock.MAX_DIMENSION];
+    private final Set<String> omittedNames = new LinkedHashSet<>();
     private @Nullable String label;
     private @Nullable ColumnSelection columns;
     private int valueCount;
@@ -85,6 +91,13 @@ abstract class RecordReader implements RowReader {
         columns = selection;
     }
 
+    /** Records a column that could be meant instead of the default list. */
+    final void addOmittedColumn(String name) {
+        if (omittedNames.size() < MAX_OMITTED_NAME_COUNT) {
+            omittedNames.add(name);
+        }
+    }
+
     final void setLabel(String newLabel) {
         label = newLabel;
     }
@@ -111,6 +124,13 @@ abstract class RecordReader implements RowReader {
                         && columns.vectorNames().size() == dimension
                 ? columns.vectorNames()
                 : List.of();
+    }
+
+    @Override
+    public final String describeOmittedColumns(ReadOptions options) {
+        return columns == null || columns.isAllScalars()
+                ? ""
+                : OmittedColumns.formatMessage(columns.vectorNames().getFirst(), omittedNames, options);
     }
 
     @Override

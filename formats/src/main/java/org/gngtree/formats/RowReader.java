@@ -40,6 +40,11 @@ interface RowReader extends Closeable {
         return List.of();
     }
 
+    /** Returns the message of {@link OmittedColumns} for the rows that were read, or an empty string. */
+    default String describeOmittedColumns(ReadOptions options) {
+        return "";
+    }
+
     /** Returns whether float32 represents every value that the file's types allow. */
     boolean fitsFloat32();
 

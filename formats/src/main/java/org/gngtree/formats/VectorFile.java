@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnNames the columns that form the vector, if they are known and named
  * @param titles the lines above the rows that name no column, but can be a header
+ * @param omissionMessage names the default vector and the columns that are not imported, or is empty
  * @param hasLargeIntegers whether the inspected rows have integers that can collide in float32 with those of other rows
  */
 public record VectorFile(
@@ -21,10 +22,11 @@ public record VectorFile(
         long rowCount,
         List<String> columnNames,
         List<String> titles,
+        String omissionMessage,
         boolean hasLargeIntegers) {
     /** Describes a file that is not inspected. */
     public VectorFile(InputFile input, ReadOptions options, int dimension, long rowCount, List<String> columnNames) {
-        this(input, options, dimension, rowCount, columnNames, List.of(), false);
+        this(input, options, dimension, rowCount, columnNames, List.of(), "", false);
     }
 
     /**
@@ -52,6 +54,7 @@ public record VectorFile(
                     reader.countRows(),
                     reader.getColumnNames(),
                     reader.getTitles(),
+                    reader.describeOmittedColumns(options),
                     !largeIntegers.isEmpty());
         }
     }
@@ -61,7 +64,7 @@ public record VectorFile(
         try (RowReader reader =
                 VectorFormat.requireFormat(input.getLocation()).openReader(input, options, DecoderLimit.HEAP)) {
             return new VectorFile(
-                    input, options, reader.getDimension(), 0, reader.getColumnNames(), reader.getTitles(), false);
+                    input, options, reader.getDimension(), 0, reader.getColumnNames(), reader.getTitles(), "", false);
         }
     }
 

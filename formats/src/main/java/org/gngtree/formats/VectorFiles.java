@@ -93,6 +93,18 @@ public final class VectorFiles implements RowSource {
                 .orElse(List.of());
     }
 
+    /** Returns each distinct {@link VectorFile#omissionMessage}, with the location of the first file that has it. */
+    public List<String> listOmissionMessages() {
+        Set<String> knownMessages = new HashSet<>(Set.of(""));
+        List<String> messages = new ArrayList<>();
+        for (VectorFile file : files) {
+            if (knownMessages.add(file.omissionMessage())) {
+                messages.add(file.input().getLocation() + ": " + file.omissionMessage());
+            }
+        }
+        return messages;
+    }
+
     @Override
     public int getDimension() {
         return files.getFirst().dimension();

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,6 +29,7 @@ class VectorCandidatesTest {
                 "arrays.npz",
                 "lists.npz",
                 "tuples.npz",
+                "empty-first.npz",
                 "text.parquet",
                 "json.parquet"
             })
@@ -75,6 +78,37 @@ class VectorCandidatesTest {
     }
 
     @Test
+    void citationInFreeTextIsNoCandidate() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "note,box\nsome text,[1 2 3]\n[12][13],[4 5 6]\n");
+
+        assertThat(SampleRows.readValues(file, ReadOptions.DEFAULT)).containsExactly(1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void reportsOmittedColumnsOfTextFilesUnlessAnOptionSettlesThem() throws IOException {
+        ReadOptions ignoresOther = new ReadOptions(List.of(), List.of("OTHER"), null, null, null);
+        for (Path file : writeTextFiles("AAAAPwAAgD4=", "[10, 20]")) {
+            assertThat(listMessages(file, ReadOptions.DEFAULT))
+                    .containsExactly(
+                            file + ": the vector is 'box' by default (see --vector-column); not imported (1): other");
+            assertThat(listMessages(file, selectVector("box"))).isEmpty();
+            assertThat(listMessages(file, ignoresOther)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"records.hdf5, metadata", "records.npz, metadata", "text.parquet, name"})
+    void reportsOmittedColumnsOfBinaryFiles(String name, String omittedName) throws IOException {
+        ReadOptions ignoresOther = new ReadOptions(List.of(), List.of("other"), null, null, null);
+
+        assertThat(listMessages(SampleRows.getResource("candidates-" + name), ignoresOther))
+                .singleElement()
+                .asString()
+                .contains("the vector is 'box'")
+                .endsWith("(1): " + omittedName);
+    }
+
+    @Test
     @ExpectedToFail("K170: a vector in an unknown encoding equals metadata")
     void encodedVectorIsAmbiguous() throws IOException {
         assertAmbiguous(writeTextFiles("AAAAPwAAgD4=", "[10, 20]").getFirst(), 10, 20, 10, 20);
@@ -108,6 +142,10 @@ class VectorCandidatesTest {
                 List.of(selectVector("box"), new ReadOptions(List.of(), List.of("OTHER"), null, null, null))) {
             assertThat(SampleRows.readValues(file, options)).containsExactly(expectedBoxes);
         }
+    }
+
+    private static List<String> listMessages(Path file, ReadOptions options) throws IOException {
+        return VectorFiles.open(List.of(LocalFile.describeFile(file)), options).listOmissionMessages();
     }
 
     private static ReadOptions selectVector(String column) {

@@ -261,6 +261,7 @@ public final class FileImport {
     }
 
     private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
+        files.listOmissionMessages().forEach(console::printMessage);
         // A link may have another target later or on another machine, so the dataset records targets and the key has
         // none.
         Map<String, String> fingerprints = nameFingerprints(files, fileFingerprints, InputFile::getRealLocation);
