@@ -10,7 +10,7 @@
 
 | Format | Candidate |
 |---|---|
-| CSV | A bracketed list of several numbers in any row |
+| CSV | A bracketed list of several numbers in any row, unless the column has free text in row 0 |
 | CSV, JSON Lines, Parquet | A list as text in any notation, if it is longer than the vector, or at least half as long while only it has fractions |
 | `.npz` | An object array whose first value is an array, or a list or tuple of numbers |
 | `.npz`, HDF5 | Records with a field that is an array |
@@ -28,7 +28,11 @@ jHDF cannot parse the records of `libver="latest"`. Counting all of those refuse
 | The boxes replaced 6,000 embeddings as text in Parquet | Their page exceeded 1/32 of the heap | The second attempt with 1/4 |
 | They replaced joined text such as `0.1,0.2,0.3`, and Parquet's type JSON | Only brackets and the type STRING counted | Both count |
 | A location refused 64 integers, or a first row of zeros | Two fractions outweighed any number of integers | The text must be half as long |
+| A citation such as `[12][13]` in one cell refused a CSV file | Any bracketed list counted | Not a shorter one in a column that starts with free text |
+| The boxes replaced an object array whose first value is `[]` | Only None and NaN were skipped | So is `[]` |
+| They replaced bytes or a dict of arrays without any message | No check recognizes every encoding | `OmittedColumns` names the default vector and the other columns |
 
 **Open.** Bytes, Base64 and most pickled objects cannot be told from metadata such as thumbnails, and refusing every further column would refuse ordinary tables.
+They get only the message, which query files lack, and which names only the JSON fields of the inspected rows.
 
 **Test.** `VectorCandidatesTest`, in which `encodedVectorIsAmbiguous` is expected to fail, and `DefaultVectorIT`.
