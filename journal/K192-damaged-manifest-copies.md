@@ -1,6 +1,6 @@
 # K192: damaged copies of a manifest were not replaced
 
-**Found by** an independent model tester (storage). **Fixed.**
+**Found by** an independent model tester (storage). **Fixed while any disk or running node has the manifest.**
 
 **Symptom.** A flipped bit in a manifest on a coordinator, or on a worker that is not among its three replicas, stayed until a restart. With one coordinator and one worker, a second flipped bit at
 any later time left no intact copy. The nodes answered from memory, and after a restart the version's queries got 503 for good.
@@ -15,4 +15,4 @@ version's input and parameters. No row depends on it, and the manual says to bui
 
 **Cost.** While a manifest has no intact copy, each node with a damaged one asks all members for it every second.
 
-**Test.** `ManifestRepairTest`.
+**Test.** `ManifestRepairTest`. Its `manifestWithoutAnyCopyIsRecomputed` is expected to fail.

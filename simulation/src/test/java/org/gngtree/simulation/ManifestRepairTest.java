@@ -2,6 +2,7 @@ package org.gngtree.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.api.BuildRequest;
@@ -10,6 +11,7 @@ import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.simulation.cluster.SimulatedCluster;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node stores a manifest, although the catalog lists three workers as its replicas. */
 class ManifestRepairTest {
@@ -31,14 +33,31 @@ class ManifestRepairTest {
         scripted.runScenario(() -> {
             corruptCopiesAndAwaitRepair(buildVersion(), cluster.getNodes());
 
-            cluster.getNodes().forEach(node -> node.getMachine().cutPower());
-            cluster.getNodes().forEach(cluster::startNode);
-            scripted.convergence.awaitNodes();
+            restartNodes();
             assertThat(scripted.client
                             .callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), null))
                             .valid())
                     .isTrue();
         });
+    }
+
+    @Test
+    @ExpectedToFail("K192: a manifest that no disk and no running node holds is not recomputed")
+    void manifestWithoutAnyCopyIsRecomputed() {
+        scripted.runScenario(() -> {
+            Blob manifest = buildVersion();
+            corruptCopies(manifest, cluster.getNodes());
+            restartNodes();
+            scripted.client.sleep(Duration.ofMinutes(10));
+
+            assertThat(manifest.replicas()).anyMatch(replica -> cluster.hasIntactFile(replica, manifest.name()));
+        });
+    }
+
+    private void restartNodes() {
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        cluster.getNodes().forEach(cluster::startNode);
+        scripted.convergence.awaitNodes();
     }
 
     /** Returns the manifest of the new version. */
@@ -60,12 +79,16 @@ class ManifestRepairTest {
                 .orElseThrow();
     }
 
-    private void corruptCopiesAndAwaitRepair(Blob manifest, List<SimulatedNode> nodes) {
+    private static void corruptCopies(Blob manifest, List<SimulatedNode> nodes) {
         assertThat(nodes).hasSizeGreaterThan(3);
         for (SimulatedNode node : nodes) {
             Objects.requireNonNull(node.getMachine().getDisk().getFiles().get(manifest.name()))
                     .invertByte(0);
         }
+    }
+
+    private void corruptCopiesAndAwaitRepair(Blob manifest, List<SimulatedNode> nodes) {
+        corruptCopies(manifest, nodes);
         scripted.convergence.waitUntilResolved(
                 "copies-are-intact",
                 () -> nodes.stream()

@@ -313,13 +313,7 @@ class SmallHeapTest {
         int versionCount = 8;
         ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
         scripted.runUnchecked(() -> {
-            scripted.importer.uploadDistinctRows(TENTH_HEAP_ROW_COUNT);
-            scripted.client.callWithRetries(
-                    "set the retention",
-                    api -> api.setRetention(scripted.dataset.getName(), versionCount, "retention"));
-            for (int seed = 1; seed <= versionCount; seed++) {
-                awaitCommit(scripted, submitBuild(scripted, seed, null));
-            }
+            buildVersions(scripted, versionCount);
             for (long version = 1; version <= versionCount; version++) {
                 requireAnswer(scripted, scripted.queries.createFullQuery().withVersion(version));
             }
@@ -331,6 +325,33 @@ class SmallHeapTest {
             assertThat(4 * fileBytes).isGreaterThan(HEAP_BYTES / 16);
             assertThat(peakBytesByPool.get("manifest_cache")).isBetween(HEAP_BYTES / 32, HEAP_BYTES / 16);
         });
+    }
+
+    @Test
+    void smallQueryLoadsItsManifestWhileBatchesFillTheirPool() {
+        int versionCount = 8;
+        ScriptedCluster scripted = createCluster(1, HEAP_BYTES);
+        scripted.runUnchecked(() -> {
+            buildVersions(scripted, versionCount);
+            budgets.forEach(budget -> budget.openReservation(MemoryPool.BATCH_REQUESTS)
+                    .forceResize(budget.getLimitBytes(MemoryPool.BATCH_REQUESTS)));
+
+            for (long version = 1; version <= versionCount; version++) {
+                requireAnswer(scripted, QueryRequest.createKnn(new float[2], 1).withVersion(version));
+            }
+
+            assertThat(peakBytesByPool.get("manifest_loads")).isPositive();
+            assertThat(budgets).allMatch(budget -> getReservedBytes(budget, "manifest_loads") == 0);
+        });
+    }
+
+    private static void buildVersions(ScriptedCluster scripted, int versionCount) {
+        scripted.importer.uploadDistinctRows(TENTH_HEAP_ROW_COUNT);
+        scripted.client.callWithRetries(
+                "set the retention", api -> api.setRetention(scripted.dataset.getName(), versionCount, "retention"));
+        for (int seed = 1; seed <= versionCount; seed++) {
+            awaitCommit(scripted, submitBuild(scripted, seed, null));
+        }
     }
 
     private static long getResidentBytes(MemoryBudget budget) {

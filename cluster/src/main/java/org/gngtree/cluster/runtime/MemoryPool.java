@@ -13,6 +13,8 @@ public enum MemoryPool {
     BATCH_REQUESTS(1.0 / 4, 32),
     /** The same for the largest range queries, whose slow readers would otherwise keep batches waiting. */
     LARGE_REQUESTS(1.0 / 4, 96),
+    /** The manifests that running queries have loaded, and keep alive after an eviction. */
+    MANIFEST_LOADS(1.0 / 16, 4),
     /** The bodies of chunk and label uploads, on the node that receives them. */
     UPLOADS(1.0 / 3, 64),
     /** Uploaded chunks and labels, on the worker that writes them to its disk. */

@@ -4,9 +4,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
@@ -20,7 +19,8 @@ import org.gngtree.cluster.rpc.Codec;
 import org.gngtree.cluster.rpc.RpcMethod;
 import org.gngtree.cluster.rpc.TrafficMeter;
 import org.gngtree.cluster.runtime.Memoizer;
-import org.gngtree.cluster.runtime.RequestMemory;
+import org.gngtree.cluster.runtime.MemoryBudget;
+import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.core.io.Checksums;
@@ -72,12 +72,23 @@ public final class ManifestCache {
     }
 
     /**
-     * Like {@link #getManifest(Catalog, long)}. A request that loads the manifest counts it in its own {@code memory}, because it
-     * keeps the manifest alive after an eviction.
+     * Like {@link #getManifest(Catalog, long)}, for a query that keeps the manifest alive after an eviction. A load is counted
+     * until {@code queryEnd} completes, and waits for at most {@code timeout} for that memory.
      */
-    public LoadedManifest getManifest(Catalog catalog, long buildId, RequestMemory memory) {
-        return loadManifest(
-                requireBlob(catalog, buildId), byteCount -> memory.addBytes(Math.min(byteCount, MAX_REQUEST_BYTES)));
+    public LoadedManifest getManifest(Catalog catalog, long buildId, Duration timeout, CompletableFuture<?> queryEnd) {
+        Blob blob = requireBlob(catalog, buildId);
+        MemoryBudget.Reservation reservation = node.memory()
+                .reserveBytes(
+                        MemoryPool.MANIFEST_LOADS,
+                        Math.min(MEMORY_BYTES_PER_FILE_BYTE * blob.size(), MAX_REQUEST_BYTES),
+                        timeout);
+        queryEnd.thenRun(reservation::close);
+        Optional<LoadedManifest> resident = manifests.findManifest(blob.name());
+        if (resident.isPresent()) {
+            // Another query has loaded it meanwhile.
+            reservation.close();
+        }
+        return resident.orElseGet(() -> loadManifest(blob));
     }
 
     private static Blob requireBlob(Catalog catalog, long buildId) {
@@ -91,22 +102,11 @@ public final class ManifestCache {
 
     /** Returns the manifest stored as {@code blob}, which need not be published yet. */
     public LoadedManifest loadManifest(Blob blob) {
-        return loadManifest(blob, _ -> {});
-    }
-
-    /** Passes the manifest's size to {@code loadListener} if this call, and not a concurrent one, has loaded it. */
-    private LoadedManifest loadManifest(Blob blob, LongConsumer loadListener) {
-        AtomicBoolean isLoader = new AtomicBoolean();
-        LoadedManifest manifest = loads.computeShared(
+        return loads.computeShared(
                 blob.name(),
-                () -> manifests.findManifest(blob.name()).orElseGet(() -> {
-                    isLoader.set(true);
-                    return Tasks.runWithPermit(loadPermits, () -> readManifest(blob));
-                }));
-        if (isLoader.get()) {
-            loadListener.accept(manifest.memoryBytes());
-        }
-        return manifest;
+                () -> manifests
+                        .findManifest(blob.name())
+                        .orElseGet(() -> Tasks.runWithPermit(loadPermits, () -> readManifest(blob))));
     }
 
     /** Loads the manifest of a version that {@code catalog} retains, unless that would evict another. */

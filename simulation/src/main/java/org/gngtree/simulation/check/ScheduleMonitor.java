@@ -100,6 +100,9 @@ public final class ScheduleMonitor implements ClusterListener {
 
     private boolean isLastRunOutdated(Catalog catalog) {
         Build lastRun = catalog.requireBuild(lastRunBuildId);
+        if (!lastRun.state().isFinal()) {
+            return false;
+        }
         DatasetInput input = catalog.requireDataset(dataset.getName()).input();
         return lastRun.state() != BuildState.COMMITTED
                 || lastRun.specification().rowCount()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -153,6 +154,7 @@ public final class QueryService {
         long startNanoTime = node.scheduler().getNanoTime();
         QueryRequest first = requests.getFirst();
         connectionWarmer.recordUse();
+        CompletableFuture<Boolean> queryEnd = new CompletableFuture<>();
         try (Deadline deadline = Deadline.start(node.scheduler(), first.timeoutSeconds())) {
             List<Query> queries = QueryParser.parseQueries(requests);
             PinnedVersion pinned = findLocalVersion(dataset, first)
@@ -162,7 +164,7 @@ public final class QueryService {
             ManifestCache.LoadedManifest loaded = manifests
                     .findManifest(build)
                     .orElseGet(() -> deadline.runWithDeadline(
-                            () -> manifests.getManifest(pinned.catalog(), build.id(), memory)));
+                            () -> manifests.getManifest(pinned.catalog(), build.id(), Deadline.MAX_TIMEOUT, queryEnd)));
             ShardQueryDispatcher dispatcher = new ShardQueryDispatcher(
                     node, routes, pinned.catalog(), build, nextRequestId.getAndIncrement(), deadline, memory);
             List<QueryProgress> results = new DistributedSearch(
@@ -184,6 +186,8 @@ public final class QueryService {
             List<Hits> hits = new ArrayList<>();
             results.forEach(result -> hits.add(result.getHits()));
             return createAnswers(pinned, hits, explainer, deadline, memory, startNanoTime);
+        } finally {
+            queryEnd.complete(true);
         }
     }
 
