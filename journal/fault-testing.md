@@ -41,7 +41,7 @@ The suite found no broken promise. `ArchitectureTest` found a cycle between `cor
 | `shard-dropped-from-commit` | no faults | `EXPLICIT_ERRORS` 1,317, `AVAILABLE_QUERIES` 1,308 |
 | `shard-dropped-from-search` | no faults | `EXACT_KNN` 71, `EXACT_RADIUS` 44, `EXACT_BOX` 45 |
 | `partial-answer` | all replicas unreachable | `EXACT_BOX` 1 |
-| `progress-reset` | leader killed in a slow build | `MONOTONIC_PROGRESS` 16 |
+| `progress-reset` | leader killed while a build waits | `MONOTONIC_PROGRESS` 14 |
 | `early-vote` | stale coordinator, with an old and with an empty disk | `DURABLE_BUILDS` 135 and 251, `DURABLE_APPENDS` 104 and 103, and 11 other properties |
 
 After the query path was rewritten, `shard-dropped-from-search` and `partial-answer` were moved to `ProbeDispatcher` and
@@ -55,7 +55,7 @@ In a run for 0.4.0, three patches no longer showed their violation. No scenario,
 | Patch | Cause | Repair |
 |---|---|---|
 | `skipped-blob-fsync` | `commitAs` had gained a `try`, and `patch` applied the hunk with fuzz to the disk probe's fsync instead | The hunk is regenerated, and the script passes `--fuzz=0`, so that such a patch fails to apply |
-| `progress-reset` | `ProgressReporter` commits a fraction only if it is higher, so a lower one reached the catalog only together with another change, such as that of `waiting_reason` | The patch also commits a lower fraction |
+| `progress-reset` | `ProgressReporter` commits a fraction only if it is higher, so a lower one reached the catalog only together with another change, such as that of `waiting_reason` | A new scenario changes the leader while the build waits. Enlarging the planted bug instead had left the smaller one undetected |
 | `early-vote` | The stale coordinators did elect a leader, but `HistoryGuard` stopped it before any status read could show the loss. Only queries did, as `VERSION_ORDER` | The patch also removes the comparison with the applied revision |
 
 Each repaired patch was then caught in 3 of 3 runs, `early-vote` with both disks, and each of the other four in one run. The four scenarios of the repaired ones passed unpatched.

@@ -22,6 +22,10 @@ record StorageLayout(Path groupDirectory) {
         return getLogDirectory().resolve("raft-meta.conf");
     }
 
+    Path getLockFile() {
+        return groupDirectory.resolve("in_use.lock");
+    }
+
     Path getSnapshotDirectory() {
         return groupDirectory.resolve("sm");
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.gngtree.cluster.storage.ZeroFillingSource;
@@ -22,9 +23,11 @@ record UnreadableFiles(StorageLayout layout, Opener opener) {
         ByteSource openFile(Path file) throws IOException;
     }
 
-    /** Throws unless every file can be read to its end. */
+    /** Throws unless every file can be read to its end, apart from those that a start only overwrites. */
     void checkFiles() throws IOException {
-        for (Path file : listFiles()) {
+        List<Path> files = new ArrayList<>(listFiles());
+        files.removeAll(List.of(layout.getProbeFile(), layout.getConfigurationFile(), layout.getLockFile()));
+        for (Path file : files) {
             try {
                 readFile(file);
             } catch (IOException error) {

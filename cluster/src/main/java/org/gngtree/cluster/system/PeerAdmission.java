@@ -31,7 +31,7 @@ final class PeerAdmission {
     /** A later release may only append fields. Releases before 0.3.0 all send "protocol 1", and no name. */
     private static final Pattern IDENTITY = Pattern.compile(
             "(?:protocol 1|release (?<release>[\\w.-]+)), cluster (?<cluster>[\\w-]+)(?:, node (?<node>[\\w-]+))?"
-                    + "(?:, receiver (?<receiver>[\\w/-]+))?");
+                    + "(?:, receiver (?<receiver>[\\w/-]+))?(?:, generation (?<generation>\\d{1,18}))?");
 
     private static final String UNNUMBERED_RELEASE = "0.2.0 or older";
     private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
@@ -58,9 +58,11 @@ final class PeerAdmission {
 
     /** Like {@link #getIdentity()}, for a connection that this node opens to {@code address}. */
     String getIdentity(String address) {
-        return options.nodeNamesByAddress().containsKey(options.address())
-                ? getIdentity() + ", receiver " + describeConfiguredNode(address)
-                : getIdentity();
+        String name = options.nodeNamesByAddress().get(options.address());
+        return name == null
+                ? getIdentity()
+                : "%s, receiver %s, generation %s"
+                        .formatted(getIdentity(), describeConfiguredNode(address), getGeneration(name));
     }
 
     void setRegistrationCheck(BiPredicate<String, String> check) {
@@ -78,9 +80,10 @@ final class PeerAdmission {
         }
         String statedName = fields.group("node");
         String expectedReceiver = fields.group("receiver");
+        long generation = Long.parseLong(Objects.requireNonNullElse(fields.group("generation"), "0"));
         if (expectedReceiver != null
                 && statedName != null
-                && !isCallerAdmitted(statedName, address, expectedReceiver)) {
+                && !isCallerAdmitted(statedName, generation, address, expectedReceiver)) {
             return Optional.of(("%s at %s and %s at %s are not in each other's cluster.json, so one of them may belong"
                             + " to a restored copy of the cluster; otherwise, copy the current configuration to both")
                     .formatted(statedName, address, ownName, options.address()));
@@ -98,10 +101,10 @@ final class PeerAdmission {
 
     /**
      * A caller that expects another node at this address has an outdated configuration. The catalog does not admit it, because
-     * that of a copy lists the nodes of the original.
+     * that of a copy lists the nodes of the original. This node's own configuration says nothing about a later generation.
      */
-    private boolean isCallerAdmitted(String name, String address, String expectedReceiver) {
-        return name.equals(options.nodeNamesByAddress().get(address))
+    private boolean isCallerAdmitted(String name, long generation, String address, String expectedReceiver) {
+        return (name.equals(options.nodeNamesByAddress().get(address)) && generation <= getGeneration(name))
                 || (expectedReceiver.equals(UNLISTED_RECEIVER)
                         ? isRegistered.test(name, address)
                         : expectedReceiver.equals(describeConfiguredNode(options.address())));
@@ -109,9 +112,11 @@ final class PeerAdmission {
 
     private String describeConfiguredNode(String address) {
         String name = options.nodeNamesByAddress().get(address);
-        return name == null
-                ? UNLISTED_RECEIVER
-                : name + "/" + options.generationsByName().getOrDefault(name, 0L);
+        return name == null ? UNLISTED_RECEIVER : name + "/" + getGeneration(name);
+    }
+
+    private long getGeneration(String name) {
+        return options.generationsByName().getOrDefault(name, 0L);
     }
 
     /** Returns the reason to refuse the key of {@code owner}, which is null without TLS. */

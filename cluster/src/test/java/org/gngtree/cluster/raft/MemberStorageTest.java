@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -141,6 +142,21 @@ class MemberStorageTest {
                 .filteredOn(Files::isRegularFile)
                 .singleElement(InstanceOfAssertFactories.PATH)
                 .hasBinaryContent(contents);
+    }
+
+    @Test
+    void unreadableFileThatNoStartReadsIsIgnored() throws IOException {
+        List<Path> files = List.of(layout.getProbeFile(), layout.getConfigurationFile(), layout.getLockFile());
+        for (Path file : files) {
+            Files.write(file, new byte[1]);
+        }
+        UnreadableFiles.Opener opener =
+                file -> files.contains(file) ? createFailingSource(new byte[1], 0) : FileByteSource.open(file);
+
+        assertThat(MemberStorage.openStorage(group.createOptions(0), false, opener)
+                        .getState()
+                        .integrity())
+                .isEqualTo(MemberState.Integrity.UNVERIFIED);
     }
 
     private static ByteSource createFailingSource(byte[] contents, long unreadablePosition) {

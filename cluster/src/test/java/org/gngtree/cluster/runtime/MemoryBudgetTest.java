@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MemoryBudgetTest {
@@ -117,6 +118,19 @@ class MemoryBudgetTest {
                 .contains(
                         new MemoryBudget.Usage("small_requests", 16 * MEBIBYTE, HEAP_BYTES / 16, 0, 0),
                         new MemoryBudget.Usage("build_tasks", HEAP_BYTES / 8, HEAP_BYTES / 8, 0, 0));
+    }
+
+    @Test
+    @ExpectedToFail("K196: a query with a long vector competes with batches once the small pool is half full")
+    void longVectorStaysSmallWhileThePoolIsHalfFull() {
+        budget.openReservation(MemoryPool.SMALL_REQUESTS)
+                .forceResize(budget.getLimitBytes(MemoryPool.SMALL_REQUESTS) / 2);
+        budget.openReservation(MemoryPool.BATCH_REQUESTS).forceResize(budget.getLimitBytes(MemoryPool.BATCH_REQUESTS));
+
+        try (RequestMemory memory = new RequestMemory(budget, MemoryPool.SMALL_REQUESTS)) {
+            memory.addBytes(200 << 10);
+            assertThat(memory.getReservedBytes()).isEqualTo(200 << 10);
+        }
     }
 
     @Test

@@ -3,9 +3,11 @@ package org.gngtree.cluster.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.gngtree.api.Release;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerAdmissionTest {
     private static final UUID CLUSTER_ID = new UUID(1, 2);
@@ -58,6 +60,27 @@ class PeerAdmissionTest {
         PeerAdmission copy = createAdmission("w9:7401", Map.of("w9:7401", "worker-0"));
 
         assertThat(original.checkPeer(copy.getIdentity("c0:7401"), "w9:7401")).isPresent();
+    }
+
+    /** The original still runs with the configuration from before the replacement of coordinator-1. */
+    @Test
+    void refusesACopyOfAReplacementOnTheAddressOfTheReplacedNode() {
+        assertThat(checkCopyOnFormerAddress(1)).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail("K143: a copy with the name, generation and address of a retired node equals that node")
+    void refusesACopyOfARetiredNodeOnItsOwnAddress() {
+        assertThat(checkCopyOnFormerAddress(0)).isPresent();
+    }
+
+    private static Optional<String> checkCopyOnFormerAddress(long generation) {
+        PeerAdmission original =
+                createAdmission("c0:7401", Map.of("c0:7401", "coordinator-0", "c1:7401", "coordinator-1"));
+        PeerAdmission copy = new PeerAdmission(
+                TransportOptions.createDefault(CLUSTER_ID, "c1:7401", "host", Map.of("c1:7401", "coordinator-1"), null)
+                        .withGenerations(Map.of("coordinator-1", generation)));
+        return original.checkPeer(copy.getIdentity("c0:7401"), "c1:7401");
     }
 
     private static PeerAdmission createAdmission(String address, Map<String, String> nodeNamesByAddress) {

@@ -65,6 +65,34 @@ class OutageIT {
         });
     }
 
+    /** A change of the waiting reason makes the new leader commit its progress before it has repeated any work. */
+    @Test
+    @FullSuiteOnly
+    void keepsProgressWhenLeaderChangesWhileBuildWaits() throws Exception {
+        Scenario.runScenario("leader_change_while_waiting", scenario -> {
+            ProcessCluster cluster = scenario.getCluster();
+            NodeProcess leader = cluster.getLeader();
+            for (NodeProcess worker : cluster.getWorkers()) {
+                worker.getFaults().setSyncDelay(Duration.ofMillis(200));
+            }
+            scenario.getObserver()
+                    .awaitBuild(
+                            "a build in the middle of its shards",
+                            build -> build.phase().equals("shards") && build.progress() > 0.3);
+            for (NodeProcess worker : cluster.getWorkers()) {
+                worker.getFaults().setDiskFull(true);
+            }
+            scenario.awaitWaitingReason();
+            leader.killProcess();
+            scenario.logEvent("killed " + leader);
+            scenario.requireQueries(List.of(leader), () -> Thread.sleep(Duration.ofSeconds(20)));
+            for (NodeProcess worker : cluster.getWorkers()) {
+                worker.getFaults().clearFaults();
+            }
+            cluster.startNodes(List.of(leader));
+        });
+    }
+
     @Test
     void losesNothingWhenAllNodesLosePower() throws Exception {
         Scenario.runScenario("total_power_loss", scenario -> {
