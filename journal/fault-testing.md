@@ -50,7 +50,7 @@ caught again, with 105 and 2 violations.
 The workload alone would hardly have caught the partial answer: its clients wait on the isolated nodes. The scenario
 therefore sends one query for all rows itself.
 
-In a run for 0.4.0, three patches no longer showed their violation. No scenario, check or expected property was changed.
+In a run for 0.4.0, three patches no longer showed their violation. No existing scenario, check or expected property was changed.
 
 | Patch | Cause | Repair |
 |---|---|---|
@@ -58,7 +58,7 @@ In a run for 0.4.0, three patches no longer showed their violation. No scenario,
 | `progress-reset` | `ProgressReporter` commits a fraction only if it is higher, so a lower one reached the catalog only together with another change, such as that of `waiting_reason` | A new scenario changes the leader while the build waits. Enlarging the planted bug instead had left the smaller one undetected |
 | `early-vote` | The stale coordinators did elect a leader, but `HistoryGuard` stopped it before any status read could show the loss. Only queries did, as `VERSION_ORDER` | The patch also removes the comparison with the applied revision |
 
-Each repaired patch was then caught in 3 of 3 runs, `early-vote` with both disks, and each of the other four in one run. The four scenarios of the repaired ones passed unpatched.
+`skipped-blob-fsync` and `early-vote` were then caught in 3 of 3 runs, the latter with both disks, and each of the other five in one run. The four scenarios of the repaired ones passed unpatched.
 
 ### Failures that were not the system's
 

@@ -64,6 +64,10 @@ class VerifyTest {
             if (awaitsPreloading || !deletesFiles) {
                 assertThat(report.damagedCacheFiles()).hasSameSizeAs(rowFileNames);
             }
+            // A retried request must list the corrupt files that its first attempt has marked as damaged.
+            if (!deletesFiles) {
+                assertThat(verifyVersion().damagedCacheFiles()).hasSameSizeAs(rowFileNames);
+            }
         });
     }
 
