@@ -26,4 +26,7 @@ so the latest check must now show one too.
 **Cost.** One election, also at 500 ms per fsync under load. After a slow commit, a request to a group that then hangs gets its 503 after up to 25 s instead of 5 s.
 One slow coordinator still delays each write by up to 1 s.
 
+**Limit.** A second tester slowed all disks to 3 s per fsync. The leader stepped down after 6 s, and the next was elected 85 and 95 s later. Until such a flush ends it equals a hung one,
+for which the leader must step down, so the manual states this limit.
+
 **Tests.** `SlowCoordinatorDiskIT.leaderWithTheOnlySlowDiskStepsDown`, `StorageFailureTest.commitTimeoutCoversFourCommitsAsSlowAsTheLatest` and `FlushLagDetectorTest`.
