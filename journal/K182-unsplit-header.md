@@ -20,3 +20,19 @@ taken for a header of numbers, as `400 500` must be below a title. These are lis
 
 **Tests.** `TitleOrderTest` and `RepeatedImportIT.headerWithoutOneNamePerColumnIsComparedWithThatOfTheFirstFile`.
 `reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted` and `headerOptionKeepsTheFirstRow` are expected to fail.
+
+## Metadata comments with swapped values
+
+**Found by** an independent model tester (connectors). **Fixed for Boolean parameters.** A regression of this fix, in no release.
+
+**Symptom.** The files of a parameter sweep, with `# smooth=True, clip=False` and `# smooth=False, clip=True`, were refused.
+
+**Cause.** The values counted as words of a header.
+
+**Fix.** `TitleOrderCheck` ignores a parameter whose value is `true`, `false`, `yes`, `no`, `on` or `off`.
+
+**Rejected.** Ignoring every line with `=` would store `# col1=y, col2=x` swapped. Ignoring titles beside a commented header would do so where that header is a line of units.
+
+**What remains.** Other swapped values, as in `# Subject A, condition B`, need `--header=false`.
+
+**Tests.** `TitleOrderTest.acceptsOtherTitles`. `acceptsSwappedWordsAboveACommentedHeader` is expected to fail.

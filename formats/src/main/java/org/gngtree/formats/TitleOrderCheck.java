@@ -17,6 +17,10 @@ public final class TitleOrderCheck {
     /** A number counts only as the end of a name, as in {@code PC 1}, since those of a date change their order. */
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{N}]*+([ _]\\p{N}++)?");
 
+    /** A Boolean parameter, such as {@code clip=True}. Any other value can be a column name, as in {@code col1=x}. */
+    private static final Pattern BOOLEAN_PARAMETER =
+            Pattern.compile("(?iU)\\b\\w++\\s*+=\\s*+(true|false|yes|no|on|off)\\b");
+
     private TitleOrderCheck() {}
 
     /** The words of a title or of column names, and where they were read. */
@@ -47,6 +51,7 @@ public final class TitleOrderCheck {
         return IntStream.range(0, layout.preambleRecordCount())
                 .filter(index -> index != layout.headerIndex())
                 .mapToObj(index -> String.join(" ", sample.records().get(index)))
+                .map(title -> BOOLEAN_PARAMETER.matcher(title).replaceAll(""))
                 .filter(title ->
                         indexes.length > 1 && WORD.matcher(title).results().count() >= indexes.length)
                 .toList();

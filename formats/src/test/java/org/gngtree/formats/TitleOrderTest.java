@@ -29,6 +29,7 @@ class TitleOrderTest {
                 "# Time (s), Voltage (V)|# Voltage (V), Time (s)",
                 "# PC 1 PC 2|# PC 2 PC 1",
                 "# x,y|# y,x",
+                "# col1=x, col2=y, clip=True|# col1=y, col2=x, clip=False",
                 "x,y|y,x",
                 "# x,y|y x",
                 "y x|# x,y",
@@ -44,12 +45,22 @@ class TitleOrderTest {
                 "# sepal length sepal width|# sepal length sepal width",
                 "# scan of 2024-01-02|# scan of 2024-02-01",
                 "# tile row 1 column 2|# tile row 2 column 1",
+                "# smooth=True, clip=False\n# x y|# smooth=False, clip=True\n# x y",
+                "# smooth = on, clip = off|# smooth = off, clip = on",
                 "# scan in Oslo|# scan in Bergen",
                 "# Oslo to Bergen\nx y|# Bergen to Oslo\nx y",
                 "# y,x\n# x y|# y,x\n# x y",
                 "# a to b\n# b to a|# a to b\n# b to a"
             })
     void acceptsOtherTitles(String headers) throws IOException {
+        assertThat(openFiles(headers, ReadOptions.DEFAULT).getRowCount()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("K182: a comment with swapped words has the form of a reordered header")
+    void acceptsSwappedWordsAboveACommentedHeader() throws IOException {
+        String headers = "# Subject A, condition B\n# x y|# Subject B, condition A\n# x y";
+
         assertThat(openFiles(headers, ReadOptions.DEFAULT).getRowCount()).isEqualTo(2);
     }
 
