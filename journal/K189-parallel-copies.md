@@ -12,3 +12,19 @@ renamed or be on another machine, so a command with its contents is refused: nei
 **Cost.** A repetition after a renaming, or under another mount point, needs `--skip-imported`. A copy that another machine is importing at that moment can be refused; repeat the command.
 
 **Tests.** In `MixedReleaseImportIT`: `copiesOfAnUnacknowledgedFileAreAppended` and `possibleRepetitionUnderAnotherNameIsRefused`.
+
+## Links and shared arguments
+
+**Found by** an independent model tester (connectors). **The omission is fixed; a refusal remains.**
+
+**Symptom.** Of 24 parallel commands for different links to one file, all exited with status 0 and 20 were stored. Commands with one shared argument were refused with a message that claimed an interruption.
+
+**Cause.** The dataset records the targets of links, so these commands had a common path with a running command's import.
+
+**Fix.** `unacknowledged_imports` gives each import's `reader_version`. Only an import without one can be repeated under another key. For the others the command is refused, and the message says that the other command may still be running.
+
+**What remains.** That refusal. The cluster cannot distinguish a running command from an interrupted one, whose repetition through another link would duplicate rows if it were appended.
+
+**Cost.** A repetition with other paths or options needs `--skip-imported`. An interrupted command with that option stays unacknowledged, so appending its files a second time needs `POST /imports/{id}/acknowledge`, or 7 days.
+
+**Tests.** `MixedReleaseImportIT.otherLinkToAnUnacknowledgedFileIsNoRepetition`. `fileOfARunningCommandIsAppended` is expected to fail.

@@ -21,7 +21,7 @@ has the row count of a held file, since the command would otherwise read everyth
 
 **Rejected.** A hash of the first rows in the fingerprint: it would protect only future imports, and change the keys of interrupted ones.
 
-**What remains.** A renamed file that has lost both anchors, and a reordered one that has lost a sampled row, is shorter, or is longer and exceeds a chunk. More anchors would
+**What remains.** A reordered copy of fewer than 4 rows, or of fewer than 16 if it has grown: so few samples can match by chance. A renamed file that has lost both anchors, and a reordered one that has lost a sampled row, is shorter, or is longer and exceeds a chunk. More anchors would
 narrow that, at one request per held file each, but an excerpt can lie between any two. The stored checksums depend on each row's position, so
 recognizing any overlap needs an index of all stored rows, or a read of all of them by every command. A version is no such index: it lacks the files since the last build.
 A few equal values, such as one row of zeros, are no evidence of a copy.
@@ -31,4 +31,4 @@ It parses small new files once more, and so every new file with the row count of
 
 **Tests.** In `RepeatedImportIT`: `renamedPartialCopyIsRefused`, `renamedFileWithAnotherFirstRowIsRefused`, `renamedPartialCopyOfThreeRowsIsRefused`, `fileThatSharesOnlyItsFirstRowsIsAppended`,
 `filesWithTheSameReferenceRowsAreAppended`, `newTargetOfARecordedLinkIsAppended`, `renamedFileWithReorderedRowsIsRefused`, `renamedFileWithShuffledRowsIsRefused` and
-`filesWithFewDistinctRowsAreAppended`. `renamedExcerptIsRefused` is expected to fail.
+`filesWithFewDistinctRowsAreAppended`. `renamedExcerptIsRefused` and `reorderedCopyOfAShortFileIsRefused` are expected to fail.

@@ -3,6 +3,7 @@ package org.gngtree.api;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An import. Each chunk holds 1 to {@code maxChunkRowCount} rows.
@@ -29,8 +30,9 @@ public record ImportSession(
     /** 2^32 divided by the golden ratio, whose multiples spread evenly modulo 2^32. */
     private static final int GOLDEN_MULTIPLIER = 0x9E3779B9;
 
-    /** A committed import, with those of its files that the dataset still lists. */
-    public record UnacknowledgedImport(long id, List<ImportedFile> files) {}
+    /** A committed import, with those of its files that the dataset still lists, and the reader version of its request. */
+    public record UnacknowledgedImport(
+            long id, List<ImportedFile> files, @Nullable Integer readerVersion) {}
 
     /** Releases before 0.4.0 send no {@code unacknowledgedImports}. */
     @JsonCreator

@@ -88,10 +88,20 @@ class RepeatedImportIT extends ImportFixture {
     /** Release 0.3.0 read a file again through each link. */
     @Test
     void repetitionIsRecognizedAlthoughAnEarlierReleaseReadALinkToo() throws IOException {
-        importWithoutAcknowledgement(writeFile("1.csv", "1.5,2.5\n"), setLink("latest.csv", "1.csv"));
+        String file = writeFile("1.csv", "1.5,2.5\n").toString();
+        String link = setLink("latest.csv", "1.csv").toString();
+        assertRowCount(runImport(file), 1);
+        try (GngTreeClient client = createClient()) {
+            String fingerprint = client.listFiles(dataset).getFirst().fingerprint();
+            ImportRequest request = new ImportRequest(2, 2, false, Map.of(file, fingerprint, link, fingerprint), true);
+            long importId = client.beginImport(dataset, request, dataset).id();
+            client.uploadChunk(importId, 0, file, new byte[2 * Float.BYTES]);
+            client.uploadChunk(importId, 1, link, new byte[2 * Float.BYTES]);
+            client.commitImport(importId, 2);
+        }
 
-        assertRowCount(runImport(directory), 2);
         assertRowCount(runImport(directory), 3);
+        assertRowCount(runImport(directory), 4);
     }
 
     @Test
@@ -430,6 +440,16 @@ class RepeatedImportIT extends ImportFixture {
         writeFile("1.csv", formatRows(0, 100));
         assertRowCount(importNewFiles(), 100);
         writeFile("2.csv", formatRows(60, 90));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+
+    @Test
+    @ExpectedToFail("K5: a reordered copy of a short file has too few samples")
+    void reorderedCopyOfAShortFileIsRefused() throws IOException {
+        writeFile("1.csv", formatRows(0, 15));
+        assertRowCount(importNewFiles(), 15);
+        writeFile("2.csv", String.join("\n", formatRows(0, 20).lines().toList().reversed()));
 
         importNewFiles().assertFailure("--id 1");
     }

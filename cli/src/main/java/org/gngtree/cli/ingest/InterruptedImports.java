@@ -31,10 +31,14 @@ final class InterruptedImports {
         this.fingerprints = fingerprints;
     }
 
-    /** Returns an import with the command's contents and no others, and one of its paths. */
+    /**
+     * Returns an import of a release before 0.4.0 with the command's contents and no others, and one of its paths. One with
+     * a reader version and another key belongs to another command, which may still be running.
+     */
     Optional<UnacknowledgedImport> findRepeatedImport() {
         return imports.stream()
-                .filter(earlier -> hasSameContents(earlier)
+                .filter(earlier -> earlier.readerVersion() == null
+                        && hasSameContents(earlier)
                         && findInput(earlier.files(), UnaryOperator.identity()).isPresent())
                 .findFirst();
     }
@@ -54,11 +58,12 @@ final class InterruptedImports {
     Optional<IOException> findRefusal() {
         return imports.stream()
                 .flatMap(earlier -> findSharedInput(earlier).stream()
-                        .map(input ->
-                                new IOException(("%s: an interrupted command has already committed it as import %d,"
-                                                + " which has other files or paths than this command: those with the ids %d to %d in 'gngtree dataset files'."
-                                                + " Pass --skip-imported to append only new files. To append this file again,"
-                                                + " first finish that import by importing exactly its files")
+                        .map(input -> new IOException(
+                                ("%s: a running command or an interrupted command has already committed it as import %d,"
+                                                + " which has other files, paths or options than this command: those with the ids %d to %d in 'gngtree dataset files'."
+                                                + " If that command is still running, repeat this one later."
+                                                + " Otherwise pass --skip-imported to append only new files. To append this file again,"
+                                                + " first finish that import by repeating its command, or acknowledge it through the HTTP API")
                                         .formatted(
                                                 input.getLocation(),
                                                 earlier.id(),

@@ -135,10 +135,10 @@ public final class ImportService {
     /** A client without a reader version may ignore {@code earlierImports}, and would append their files again. */
     private void refusePossibleRepetition(Import opened, List<ImportSession.UnacknowledgedImport> earlierImports) {
         for (ImportSession.UnacknowledgedImport earlier : earlierImports) {
-            Import stored = catalogClient.getCatalog().imports().get(earlier.id());
-            if (stored != null && stored.options().readerVersion() != null) {
+            if (earlier.readerVersion() != null) {
                 String reason =
-                        "an interrupted command has already committed one of its files as import " + earlier.id();
+                        "a running command or an interrupted command has already committed one of its files as import "
+                                + earlier.id();
                 catalogClient.submitCommand(new ImportCommands.AbortImport(opened.id(), reason));
                 throw new ApiException(
                         ErrorCode.CONFLICT,
@@ -162,7 +162,8 @@ public final class ImportService {
                 })
                 .map(entry -> new ImportSession.UnacknowledgedImport(
                         entry.getKey(),
-                        entry.getValue().stream().map(InputFile::toStatus).toList()))
+                        entry.getValue().stream().map(InputFile::toStatus).toList(),
+                        catalog.requireImport(entry.getKey()).options().readerVersion()))
                 .toList();
     }
 
