@@ -16,3 +16,19 @@ gives a dataset with rows its first names, and the changelog tells users to list
 **Cost.** An import with unrelated names lists the dataset's files and reads one header.
 
 **Tests.** In `RepeatedImportIT`: `firstFileNamesTheAxesAlthoughItsNamesWereNotRecorded` and `firstNamesOfADatasetWithRowsAreReported`.
+
+## A removed first file in the wrong order
+
+**Found by** an independent model tester (connectors). A regression of this fix, in no release.
+
+**Symptom.** A first file with `y,x` was removed, and corrected files with `x,y` followed. After the upgrade, another `x,y` file was stored as `y,x`, with status 0. With
+[unsplit headers](K182-unsplit-header.md), a file in the removed order was stored swapped.
+
+**Cause.** The removed file decided alone, although a user may remove it because of its order.
+
+**Fix.** If the first file is removed, the titles and the order in which new files would be stored are also compared with the oldest present file. A contradiction is refused.
+
+**Cost.** One more header is read. If the two files disagree, both orders are refused until `--vector-column` decides: the present file may be the swapped one. If it is no longer on disk, the removed one still decides.
+
+**Tests.** In `MixedReleaseImportIT`: `removedFirstFileInAnotherOrderCausesARefusal`, `removedFirstFileInTheSameOrderNamesTheAxes` and `titleIsComparedWithThatOfTheOldestPresentFile`.
+`fileInTheOrderOfThePresentFilesIsAppended` is expected to fail.

@@ -19,6 +19,7 @@ import org.gngtree.formats.storage.ContentDigest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import that a command of another release repeats, or that is repeated under another path, is appended once. */
 class MixedReleaseImportIT extends ImportFixture {
@@ -92,6 +93,80 @@ class MixedReleaseImportIT extends ImportFixture {
 
         assertRowCount(runImport(writeFile("b/blank.csv", "1.5,2.5\n")), 2);
         assertRowCount(runImport(writeFile("c/reference.csv", "1.5,2.5\n"), writeFile("c/1.csv", "3.5,4.5\n")), 4);
+    }
+
+    @Test
+    void otherLinkToAnUnacknowledgedFileIsNoRepetition() throws IOException {
+        writeFile("target.csv", "1.5,2.5\n");
+        Path first = setLink("1.csv", "target.csv");
+        importWithoutAcknowledgement(first);
+        Path second = setLink("2.csv", "target.csv");
+
+        runImport(second).assertFailure("2.csv", "still running", "later");
+        assertRowCount(runImport(first), 1);
+        assertRowCount(runImport(second), 2);
+    }
+
+    @Test
+    @ExpectedToFail("K189: a running command cannot be distinguished from an interrupted one")
+    void fileOfARunningCommandIsAppended() throws IOException {
+        Path shared = writeFile("shared.csv", "1.5,2.5\n");
+        importWithoutAcknowledgement(shared, writeFile("1.csv", "3.5,4.5\n"));
+
+        assertRowCount(runImport(shared, writeFile("2.csv", "5.5,6.5\n")), 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x,y", "y,x"})
+    void removedFirstFileInAnotherOrderCausesARefusal(String header) throws IOException {
+        replaceFirstFile("y,x\nmm,mm\n", "x,y\nmm,mm\n");
+        Path file = writeFile("3.csv", header + (header.equals("x,y") ? "\n5.5,6.5\n" : "\n6.5,5.5\n"));
+
+        runImport(file).assertFailure("3.csv", "2.csv", "--vector-column");
+        assertRowCount(runImport(file, "--vector-column", "x,y"), 2);
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.getRow(dataset, 2).vector()).containsExactly(5.5f, 6.5f);
+        }
+    }
+
+    @Test
+    void removedFirstFileInTheSameOrderNamesTheAxes() throws IOException {
+        replaceFirstFile("x,y\nmm,mm\n", "x,y\nmm,mm\n");
+
+        assertRowCount(runImport(writeFile("3.csv", "y,x\n6.5,5.5\n")), 2);
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.getRow(dataset, 2).vector()).containsExactly(5.5f, 6.5f);
+        }
+    }
+
+    @Test
+    void titleIsComparedWithThatOfTheOldestPresentFile() throws IOException {
+        replaceFirstFile("# sepal width sepal length\n", "# sepal length sepal width\n");
+
+        runImport(writeFile("3.csv", "# sepal width sepal length\n6.5,5.5\n"))
+                .assertFailure("2.csv", "in another order");
+    }
+
+    @Test
+    @ExpectedToFail("K124: the dataset has not recorded whether the removed or the present file has the right order")
+    void fileInTheOrderOfThePresentFilesIsAppended() throws IOException {
+        replaceFirstFile("y,x\nmm,mm\n", "x,y\nmm,mm\n");
+
+        assertRowCount(runImport(writeFile("3.csv", "x,y\n5.5,6.5\n")), 2);
+    }
+
+    /** Stores 1.csv and 2.csv by position and without names, as release 0.3.0 did, and removes 1.csv. */
+    private void replaceFirstFile(String removedHeader, String presentHeader) throws IOException {
+        try (GngTreeClient client = createClient()) {
+            for (Path file : List.of(
+                    writeFile("1.csv", removedHeader + "0.0,0.0\n"), writeFile("2.csv", presentHeader + "0.0,0.0\n"))) {
+                long importId = client.beginImport(dataset, new ImportRequest(2, 1), null)
+                        .id();
+                client.uploadChunk(importId, 0, file.toString(), new byte[2 * Float.BYTES]);
+                client.commitImport(importId, 1);
+            }
+        }
+        assertRowCount(runCommand("remove-file", "--id", 1), 1);
     }
 
     @Test

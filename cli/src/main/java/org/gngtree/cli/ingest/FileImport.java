@@ -203,6 +203,15 @@ public final class FileImport {
                     files,
                     settings);
         }
+        // A removed first file may have had the wrong order, so the oldest present file must agree.
+        FileIdentity successor = heldFiles.stream()
+                .filter(held -> !held.removed())
+                .findFirst()
+                .filter(_ -> heldFiles.getFirst().removed())
+                .orElse(null);
+        if (successor != null) {
+            UnrecordedNames.checkTitles(successor, inputsByFileId.get(successor.id()), files, settings);
+        }
         if (!hasUnrelatedNames) {
             return Optional.empty();
         }
@@ -213,6 +222,10 @@ public final class FileImport {
         if (names.isEmpty()) {
             VectorFiles.checkPositions(files);
             UnrecordedNames.checkSkippedFile(heldFiles, inputsByFileId, files, settings);
+        }
+        if (successor != null) {
+            UnrecordedNames.checkStoredOrder(
+                    successor, inputsByFileId.get(successor.id()), files, names.orElse(null), settings);
         }
         return names.map(settings.readOptions()::withColumnOrder);
     }

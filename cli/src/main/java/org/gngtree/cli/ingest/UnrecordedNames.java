@@ -72,6 +72,25 @@ final class UnrecordedNames {
         }
     }
 
+    /** Refuses {@code files} if {@code columnOrder}, or their own order if that is null, contradicts {@code heldFile}. */
+    static void checkStoredOrder(
+            FileIdentity heldFile,
+            @Nullable InputFile skippedCopy,
+            List<VectorFile> files,
+            @Nullable List<String> columnOrder,
+            FileImport.Settings settings)
+            throws IOException {
+        Predicate<VectorFile> hasOtherOrder = header -> files.stream()
+                .map(file -> Objects.requireNonNullElse(columnOrder, file.columnNames()))
+                .anyMatch(names -> ColumnOrder.compareNames(names, header.columnNames()) != ColumnOrder.POSITIONAL);
+        if (findHeader(heldFile, skippedCopy, settings, hasOtherOrder).isPresent()) {
+            throw new IOException(files.getFirst().input().getLocation()
+                    + ": the dataset has not recorded its column names, and the imported file " + heldFile.name()
+                    + " has other columns or another column order than the removed first file or a new file;"
+                    + " list the column names in the dataset's order with --vector-column");
+        }
+    }
+
     /**
      * If the first of {@code heldFiles} is gone, refuses {@code files} that contradict the oldest skipped one. Its names
      * cannot decide, since it may have been stored in the wrong order itself.
