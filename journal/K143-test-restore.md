@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester (operator).
 
-**Symptom.** A backup was restored on other addresses while the original cluster ran. The original then reported `recovery_required`, or without TLS its nodes exited as replaced. No data was lost.
+**Symptom.** A backup was restored on other addresses while the original cluster ran. The original then reported `recovery_required`, or without TLS its nodes exited as replaced. No data was lost then; in later variants the original's nodes answered from the copy's catalog, and deleted newer files.
 
 **Cause.** The copy has the original's `cluster_id` and certificate authority, and its catalog holds the original's addresses. Its nodes called the original's leader with a later epoch.
 The original saw what it would see after a forced recovery on one of its own coordinators, and must then stop ([K37](K37-abandoned-forced-recovery.md)).

@@ -13,5 +13,7 @@ and options accept both spellings.
 which an independent model tester (imports) found, have the form of `Operator,Smith`, a blank line and `x,y`. In each pair only the meaning of the words differs, and a refusal would hit the more common file.
 Both are listed with [K97](K97-units-replace-header.md).
 
+**Cost.** A comment of that form competes with a real header, so such a file can be refused.
+
 **Tests.** In `WriterFormsTest`: `readsValuesAndNames`, `refusesTextWithTheCause` and `optionSelectsANameWithItsNumberSign`.
 `findsNameThatStartsWithACommentMarkBelowATitle` and `findsHeaderAboveAHeading` are expected to fail.

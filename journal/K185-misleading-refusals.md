@@ -12,4 +12,6 @@
 **Still refused, with advice that works.** `Operator,Smith`, a blank line and `volts,amps`, which have the form of a header above units. And `age,w.mean,w.std` if release 0.3.0 recorded
 `age,mean,std`: those names do not show the order of the groups.
 
+**Cost.** None.
+
 **Tests.** In `WriterFormsTest`: `reportsThatAHeaderHasNoRows`, `emptyListBesideScalarsIsRefusedWithItsName`, `emptyLastFieldOfAHeaderlessFileCanBeTheLabel` and `readsValuesAndNames`.
