@@ -22,6 +22,6 @@ A fixed share of 1/512 would make every query with `k` above about 900 compete w
 
 The three remaining refusals were in a burst of 240 clients, which exceeds the admission's bound of 192 running and queued queries.
 
-**Cost.** While the pool is half full, requests between 1/8,192 and 1/2,048 of the heap compete with batches.
+**Cost.** While the pool is half full, requests between 1/8,192 and 1/2,048 of the heap compete with batches. [K196](K196-long-vectors-in-overload.md) made the share fall gradually.
 
 **Test.** `MemoryBudgetTest.concurrentQueriesLeaveMemoryForAdministrativeRequests`.

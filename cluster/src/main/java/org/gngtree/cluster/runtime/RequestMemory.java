@@ -17,8 +17,8 @@ public final class RequestMemory implements AutoCloseable {
 
     private static final int MIN_SMALL_REQUEST_COUNT = 128;
 
-    /** The remaining half of the pool holds 256 requests of this share, which is the HTTP server's limit of concurrent queries. */
-    private static final int HALF_FULL_SMALL_REQUEST_COUNT = 512;
+    /** With this divisor, the HTTP server's limit of 256 concurrent queries takes at most about 4/5 of the pool if their sizes are equal. */
+    private static final int FREE_BYTES_DIVISOR = 64;
 
     private static final long MAX_BATCH_BYTES = 48 << 20;
 
@@ -161,10 +161,13 @@ public final class RequestMemory implements AutoCloseable {
         return isSmall && totalBytes > computeMaxSmallBytes() ? MemoryPool.BATCH_REQUESTS : pool;
     }
 
-    /** The share falls once the pool is half full, so that running and queued queries cannot fill it. */
+    /**
+     * The share is proportional to the free bytes once the pool is half full. Requests of one size therefore stop entering
+     * while smaller ones still fit. See journal/K196-long-vectors-in-overload.md.
+     */
     private long computeMaxSmallBytes() {
         long limitBytes = budget.getLimitBytes(MemoryPool.SMALL_REQUESTS);
-        boolean isHalfFull = budget.getReservedBytes(MemoryPool.SMALL_REQUESTS) >= limitBytes / 2;
-        return limitBytes / (isHalfFull ? HALF_FULL_SMALL_REQUEST_COUNT : MIN_SMALL_REQUEST_COUNT);
+        long freeBytes = limitBytes - budget.getReservedBytes(MemoryPool.SMALL_REQUESTS);
+        return Math.min(limitBytes / MIN_SMALL_REQUEST_COUNT, freeBytes / FREE_BYTES_DIVISOR);
     }
 }

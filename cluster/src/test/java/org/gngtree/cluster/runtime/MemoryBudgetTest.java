@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MemoryBudgetTest {
@@ -121,7 +120,6 @@ class MemoryBudgetTest {
     }
 
     @Test
-    @ExpectedToFail("K196: a query with a long vector competes with batches once the small pool is half full")
     void longVectorStaysSmallWhileThePoolIsHalfFull() {
         budget.openReservation(MemoryPool.SMALL_REQUESTS)
                 .forceResize(budget.getLimitBytes(MemoryPool.SMALL_REQUESTS) / 2);
@@ -207,6 +205,21 @@ class MemoryBudgetTest {
         }
 
         assertThat(budget.listUsage()).allMatch(usage -> usage.refusalCount() == 0);
+    }
+
+    /** The parsed body of a kNN query of dimension 2,048 takes less than 200 KiB. */
+    @ParameterizedTest
+    @ValueSource(longs = {128 << 10, 200 << 10, 256 << 10, 500 << 10})
+    void concurrentQueriesLeaveMemoryForALongVector(long answerBytes) {
+        for (int index = 0; index < 255; index++) {
+            new RequestMemory(budget, MemoryPool.SMALL_REQUESTS).addBytes(answerBytes);
+        }
+        budget.openReservation(MemoryPool.BATCH_REQUESTS).forceResize(budget.getLimitBytes(MemoryPool.BATCH_REQUESTS));
+
+        new RequestMemory(budget, MemoryPool.SMALL_REQUESTS).addBytes(200 << 10);
+
+        assertThat(budget.getReservedBytes(MemoryPool.SMALL_REQUESTS))
+                .isLessThan(budget.getLimitBytes(MemoryPool.SMALL_REQUESTS) * 4 / 5);
     }
 
     @Test
