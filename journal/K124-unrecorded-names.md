@@ -26,9 +26,13 @@ gives a dataset with rows its first names, and the changelog tells users to list
 
 **Cause.** The removed file decided alone, although a user may remove it because of its order.
 
-**Fix.** If the first file is removed, the titles and the order in which new files would be stored are also compared with the oldest present file. A contradiction is refused.
+**Fix.** If the first file is removed, the titles and the order in which new files would be stored are also compared with the oldest present file that is still on disk. A contradiction is refused.
+So is a file that only the removed one would reorder.
 
-**Cost.** One more header is read. If the two files disagree, both orders are refused until `--vector-column` decides: the present file may be the swapped one. If it is no longer on disk, the removed one still decides.
+**Cost.** One more header is read. If the two files disagree, both orders are refused until `--vector-column` decides: the present file may be the swapped one.
 
-**Tests.** In `MixedReleaseImportIT`: `removedFirstFileInAnotherOrderCausesARefusal`, `removedFirstFileInTheSameOrderNamesTheAxes` and `titleIsComparedWithThatOfTheOldestPresentFile`.
-`fileInTheOrderOfThePresentFilesIsAppended` is expected to fail.
+**What remains.** If no present file is on disk, a file in the removed order is stored by position. Nothing then distinguishes the dataset from one whose files all had that order.
+
+**Tests.** In `MixedReleaseImportIT`: `removedFirstFileInAnotherOrderCausesARefusal`, `removedFirstFileInTheSameOrderNamesTheAxes`, `titleIsComparedWithThatOfTheOldestPresentFile`,
+`removedFirstFileAloneReordersNoColumns` and `laterPresentFileIsComparedIfTheOldestIsDeleted`.
+`fileInTheOrderOfThePresentFilesIsAppended` and `fileInTheRemovedOrderIsRefusedAfterThePresentFilesAreDeleted` are expected to fail.

@@ -15,7 +15,7 @@ renamed or be on another machine, so a command with its contents is refused: nei
 
 ## Links and shared arguments
 
-**Found by** an independent model tester (connectors). **The omission is fixed; a refusal remains.**
+**Found by** an independent model tester (connectors). **Fixed, except beside a stalled command.**
 
 **Symptom.** Of 24 parallel commands for different links to one file, all exited with status 0 and 20 were stored. Commands with one shared argument were refused with a message that claimed an interruption.
 
@@ -23,8 +23,11 @@ renamed or be on another machine, so a command with its contents is refused: nei
 
 **Fix.** `unacknowledged_imports` gives each import's `reader_version`. Only an import without one can be repeated under another key. For the others the command is refused, and the message says that the other command may still be running.
 
-**What remains.** That refusal. The cluster cannot distinguish a running command from an interrupted one, whose repetition through another link would duplicate rows if it were appended.
+Before it refuses, the command polls for 5 s. If the imports that it saw at its start are acknowledged by then, it appends, as it would have if it had started later.
 
-**Cost.** A repetition with other paths or options needs `--skip-imported`. An interrupted command with that option stays unacknowledged, so appending its files a second time needs `POST /imports/{id}/acknowledge`, or 7 days.
+**What remains.** A refusal beside a command that stalls for longer between its commit and its acknowledgement. That sends the cluster the same requests as an interrupted one, whose repetition through another link
+would duplicate rows if it were appended. Any finite wait has this case.
 
-**Tests.** `MixedReleaseImportIT.otherLinkToAnUnacknowledgedFileIsNoRepetition`. `fileOfARunningCommandIsAppended` is expected to fail.
+**Cost.** A refusal takes 5 s. A repetition with other paths or options needs `--skip-imported`. An interrupted command with that option stays unacknowledged, so appending its files a second time needs `POST /imports/{id}/acknowledge`, or 7 days.
+
+**Tests.** `MixedReleaseImportIT.otherLinkToAnUnacknowledgedFileIsNoRepetition` and `sharedFileIsAppendedOnceTheOtherCommandAcknowledges`. `fileOfARunningCommandIsAppended` is expected to fail.

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.cli.console.Console;
 import org.gngtree.cli.ingest.FileImport;
@@ -63,8 +66,8 @@ abstract class ImportFixture {
         Files.createDirectory(directory);
     }
 
-    /** Leaves the state of a command that was killed after its commit. */
-    void importWithoutAcknowledgement(Path... paths) throws IOException {
+    /** Leaves the state of a command that was killed after its commit, and returns the id of its import. */
+    long importWithoutAcknowledgement(Path... paths) throws IOException {
         List<InputFile> inputs = new ArrayList<>();
         for (Path path : paths) {
             inputs.add(LocalFile.describeFile(path));
@@ -72,8 +75,10 @@ abstract class ImportFixture {
         Console console =
                 new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
         try (GngTreeClient client = createClient()) {
-            new FileImport(client, console, new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false))
-                    .importFiles(inputs);
+            return Objects.requireNonNull(new FileImport(
+                            client, console, new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false))
+                    .importFiles(inputs)
+                    .importId());
         }
     }
 
@@ -101,6 +106,17 @@ abstract class ImportFixture {
                         Stream.of("dataset", command, dataset, "--json", "--endpoint", endpoint),
                         Arrays.stream(arguments))
                 .toArray());
+    }
+
+    static String formatRows(int firstRow, int endRow) {
+        return IntStream.range(firstRow, endRow)
+                .mapToObj(row -> row + ".5,0.25\n")
+                .collect(Collectors.joining());
+    }
+
+    void buildIndex() {
+        CommandResult.runInProcess("build", "submit", dataset, "--wait", "--endpoint", endpoint)
+                .assertSuccess();
     }
 
     static void assertRowCount(CommandResult result, long expectedCount) {

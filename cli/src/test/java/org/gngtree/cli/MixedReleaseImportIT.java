@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ImportRequest;
@@ -108,7 +109,26 @@ class MixedReleaseImportIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K189: a running command cannot be distinguished from an interrupted one")
+    void sharedFileIsAppendedOnceTheOtherCommandAcknowledges() throws IOException {
+        Path shared = writeFile("shared.csv", "1.5,2.5\n");
+        long importId = importWithoutAcknowledgement(shared, writeFile("1.csv", "3.5,4.5\n"));
+        Path second = writeFile("2.csv", "5.5,6.5\n");
+
+        CompletableFuture<CommandResult> result = CompletableFuture.supplyAsync(() -> runImport(shared, second));
+        try (GngTreeClient client = createClient()) {
+            while (!result.isDone()
+                    && client.listImports().stream()
+                            .noneMatch(open -> open.dataset().equals(dataset))) {
+                Thread.onSpinWait();
+            }
+            client.acknowledgeImport(importId);
+        }
+
+        assertRowCount(result.join(), 4);
+    }
+
+    @Test
+    @ExpectedToFail("K189: a command that stalls after its commit cannot be distinguished from an interrupted one")
     void fileOfARunningCommandIsAppended() throws IOException {
         Path shared = writeFile("shared.csv", "1.5,2.5\n");
         importWithoutAcknowledgement(shared, writeFile("1.csv", "3.5,4.5\n"));
@@ -153,6 +173,43 @@ class MixedReleaseImportIT extends ImportFixture {
         replaceFirstFile("y,x\nmm,mm\n", "x,y\nmm,mm\n");
 
         assertRowCount(runImport(writeFile("3.csv", "x,y\n5.5,6.5\n")), 2);
+    }
+
+    @Test
+    void removedFirstFileAloneReordersNoColumns() throws IOException {
+        replaceFirstFile("y,x\nmm,mm\n", "x,y\nmm,mm\n");
+        Files.delete(directory.resolve("2.csv"));
+        Path file = writeFile("3.csv", "x,y\n5.5,6.5\n");
+
+        runImport(file).assertFailure("3.csv", "1.csv", "--vector-column");
+        assertRowCount(runImport(file, "--vector-column", "x,y"), 2);
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.getRow(dataset, 2).vector()).containsExactly(5.5f, 6.5f);
+        }
+    }
+
+    @Test
+    void laterPresentFileIsComparedIfTheOldestIsDeleted() throws IOException {
+        replaceFirstFile("y,x\nmm,mm\n", "x,y\nmm,mm\n");
+        try (GngTreeClient client = createClient()) {
+            long importId =
+                    client.beginImport(dataset, new ImportRequest(2, 1), null).id();
+            client.uploadChunk(
+                    importId, 0, writeFile("3.csv", "x,y\nmm,mm\n0.0,0.0\n").toString(), new byte[2 * Float.BYTES]);
+            client.commitImport(importId, 1);
+        }
+        Files.delete(directory.resolve("2.csv"));
+
+        runImport(writeFile("4.csv", "y,x\n6.5,5.5\n")).assertFailure("4.csv", "3.csv", "--vector-column");
+    }
+
+    @Test
+    @ExpectedToFail("K124: once all present files are deleted, no header contradicts the removed file")
+    void fileInTheRemovedOrderIsRefusedAfterThePresentFilesAreDeleted() throws IOException {
+        replaceFirstFile("y,x\nmm,mm\n", "x,y\nmm,mm\n");
+        Files.delete(directory.resolve("2.csv"));
+
+        runImport(writeFile("3.csv", "y,x\n6.5,5.5\n")).assertFailure("--vector-column");
     }
 
     /** Stores 1.csv and 2.csv by position and without names, as release 0.3.0 did, and removes 1.csv. */

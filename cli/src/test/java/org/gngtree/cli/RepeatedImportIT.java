@@ -435,7 +435,6 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K5: a renamed file that has lost most of its first rows counts as a new one")
     void renamedExcerptIsRefused() throws IOException {
         writeFile("1.csv", formatRows(0, 100));
         assertRowCount(importNewFiles(), 100);
@@ -445,7 +444,6 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K5: a reordered copy of a short file has too few samples")
     void reorderedCopyOfAShortFileIsRefused() throws IOException {
         writeFile("1.csv", formatRows(0, 15));
         assertRowCount(importNewFiles(), 15);
@@ -575,12 +573,6 @@ class RepeatedImportIT extends ImportFixture {
         assertRowCount(runImport(writeFile("1.csv", "1700000001\n")), 1);
 
         runImport(writeFile("2.csv", "1700000000\n")).assertFailure("--allow-rounding");
-    }
-
-    private static String formatRows(int firstRow, int endRow) {
-        return IntStream.range(firstRow, endRow)
-                .mapToObj(row -> row + ".5,0.25\n")
-                .collect(Collectors.joining());
     }
 
     private Path writeEmptyArray() throws IOException {

@@ -1,11 +1,13 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gngtree.api.ApiException;
@@ -42,6 +44,11 @@ public final class FileImport {
      * part of the idempotency key, which all releases must share.
      */
     private static final int READER_VERSION = 1;
+
+    /** A command that is still running acknowledges its commit within these polls, unless it stalls. */
+    private static final int ACKNOWLEDGEMENT_POLL_COUNT = 10;
+
+    private static final Duration ACKNOWLEDGEMENT_POLL_INTERVAL = Duration.ofMillis(500);
 
     private final GngTreeClient client;
     private final Console console;
@@ -124,8 +131,7 @@ public final class FileImport {
             result = new Result(existing.get(), null);
         } else {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
-            checkNewFiles(
-                    files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing.isPresent());
+            checkNewFiles(files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing);
             result = appendFiles(files, fingerprints);
         }
         selection.getMessages().forEach(console::printMessage);
@@ -133,10 +139,18 @@ public final class FileImport {
     }
 
     private void checkNewFiles(
-            List<VectorFile> files, ChangedFileCheck changeCheck, KnownFiles knownFiles, boolean hasDataset)
+            List<VectorFile> files,
+            ChangedFileCheck changeCheck,
+            KnownFiles knownFiles,
+            Optional<DatasetStatus> existing)
             throws IOException {
-        StoredRowCheck storedRowCheck = new StoredRowCheck(
-                client, settings.dataset(), hasDataset ? client.listFiles(settings.dataset()) : List.of());
+        StoredRows storedRows = new StoredRows(
+                client,
+                settings.dataset(),
+                existing.isPresent() ? client.listFiles(settings.dataset()) : List.of(),
+                files.stream().mapToLong(this::countSearchableRows).min().orElseThrow(),
+                existing.isPresent() && !existing.get().versions().isEmpty());
+        StoredRowCheck storedRowCheck = new StoredRowCheck(storedRows);
         PartialCopyCheck copyCheck = new PartialCopyCheck();
         for (VectorFile file : files) {
             changeCheck.checkIdentity(file);
@@ -150,10 +164,17 @@ public final class FileImport {
                         file.dimension());
             }
             changeCheck.checkFirstRows(file, firstRows);
-            storedRowCheck.checkFile(file, firstRows);
+            storedRowCheck.checkFile(file, firstRows, countSearchableRows(file));
             copyCheck.addFile(file, firstRows);
         }
         copyCheck.checkFiles();
+    }
+
+    /** With {@code --on-workers}, the command itself reads one chunk of a file. */
+    private long countSearchableRows(VectorFile file) {
+        return settings.readsOnWorkers()
+                ? Math.min(file.rowCount(), ImportSession.MAX_CHUNK_BYTES / Float.BYTES / file.dimension())
+                : file.rowCount();
     }
 
     private static void checkFileCount(int fileCount) {
@@ -204,11 +225,8 @@ public final class FileImport {
                     settings);
         }
         // A removed first file may have had the wrong order, so the oldest present file must agree.
-        FileIdentity successor = heldFiles.stream()
-                .filter(held -> !held.removed())
-                .findFirst()
-                .filter(_ -> heldFiles.getFirst().removed())
-                .orElse(null);
+        FileIdentity successor =
+                UnrecordedNames.findSuccessor(heldFiles, inputsByFileId).orElse(null);
         if (successor != null) {
             UnrecordedNames.checkTitles(successor, inputsByFileId.get(successor.id()), files, settings);
         }
@@ -226,6 +244,18 @@ public final class FileImport {
         if (successor != null) {
             UnrecordedNames.checkStoredOrder(
                     successor, inputsByFileId.get(successor.id()), files, names.orElse(null), settings);
+        }
+        if (names.isPresent()
+                && heldFiles.getFirst().removed()
+                && settings.readOptions().vectorColumns().isEmpty()
+                && (successor == null
+                        || !UnrecordedNames.hasRelatedHeader(
+                                successor, inputsByFileId.get(successor.id()), names.get(), settings))) {
+            throw new IOException(files.getFirst().input().getLocation()
+                    + ": the dataset has not recorded its column names, and its removed first file "
+                    + heldFiles.getFirst().name()
+                    + " has other columns or another column order than a new file;"
+                    + " list the column names in the dataset's order with --vector-column");
         }
         return names.map(settings.readOptions()::withColumnOrder);
     }
@@ -286,8 +316,21 @@ public final class FileImport {
             String key = keyPrefix + "-" + attempt;
             Supplier<ImportSession> readSession = () -> beginImport(request, key);
             ImportSession session = readSession.get();
+            InterruptedImports interrupted = new InterruptedImports(
+                    session.unacknowledgedImports(),
+                    files.getFiles().stream().map(VectorFile::input).toList(),
+                    fileFingerprints);
+            for (int pollCount = 0;
+                    pollCount < ACKNOWLEDGEMENT_POLL_COUNT
+                            && interrupted.findRepeatedImport().isEmpty()
+                            && interrupted.findRefusal().isPresent();
+                    pollCount++) {
+                LockSupport.parkNanos(ACKNOWLEDGEMENT_POLL_INTERVAL.toNanos());
+                session = readSession.get();
+                interrupted = interrupted.retainImports(session.unacknowledgedImports());
+            }
             if (session.open()) {
-                Optional<Result> repetition = findRepetition(session, files, fileFingerprints);
+                Optional<Result> repetition = findRepetition(session, interrupted);
                 if (repetition.isPresent()) {
                     return repetition.get();
                 }
@@ -329,11 +372,8 @@ public final class FileImport {
         }
     }
 
-    /** Aborts the open {@code session} if an interrupted command with another key has committed some of {@code files}. */
-    private Optional<Result> findRepetition(ImportSession session, VectorFiles files, FileFingerprints fingerprints)
-            throws IOException {
-        InterruptedImports interrupted =
-                new InterruptedImports(session.unacknowledgedImports(), files.getFiles(), fingerprints);
+    /** Aborts the open {@code session} if an interrupted command with another key has committed some of its files. */
+    private Optional<Result> findRepetition(ImportSession session, InterruptedImports interrupted) throws IOException {
         Optional<ImportSession.UnacknowledgedImport> match = interrupted.findRepeatedImport();
         Optional<IOException> refusal = interrupted.findRefusal();
         if (match.isEmpty() && refusal.isEmpty()) {

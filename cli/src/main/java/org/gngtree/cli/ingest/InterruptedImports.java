@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gngtree.api.ImportSession.UnacknowledgedImport;
 import org.gngtree.api.ImportedFile;
-import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.storage.InputFile;
 
 /**
@@ -25,10 +24,17 @@ final class InterruptedImports {
 
     private record NamedContents(String name, String fingerprint) {}
 
-    InterruptedImports(List<UnacknowledgedImport> imports, List<VectorFile> files, FileFingerprints fingerprints) {
+    InterruptedImports(List<UnacknowledgedImport> imports, List<InputFile> inputs, FileFingerprints fingerprints) {
         this.imports = imports;
-        this.inputs = files.stream().map(VectorFile::input).toList();
+        this.inputs = inputs;
         this.fingerprints = fingerprints;
+    }
+
+    /** Keeps the imports that are among {@code current}. One that was committed after this command began is not repeated by it. */
+    InterruptedImports retainImports(List<UnacknowledgedImport> current) {
+        Set<Long> ids = current.stream().map(UnacknowledgedImport::id).collect(Collectors.toSet());
+        return new InterruptedImports(
+                imports.stream().filter(earlier -> ids.contains(earlier.id())).toList(), inputs, fingerprints);
     }
 
     /**

@@ -91,6 +91,27 @@ final class UnrecordedNames {
         }
     }
 
+    /** If the first of {@code heldFiles} is removed, returns the oldest present one that has not been deleted from the disk. */
+    static Optional<FileIdentity> findSuccessor(List<FileIdentity> heldFiles, Map<Long, InputFile> inputsByFileId) {
+        return heldFiles.stream()
+                .filter(held -> heldFiles.getFirst().removed() && !held.removed())
+                .filter(held -> inputsByFileId.containsKey(held.id())
+                        || !FileNames.isMissing(held.name())
+                        || !FileNames.isMissing(held.name() + ".gz"))
+                .findFirst();
+    }
+
+    /** Returns whether the header of {@code heldFile} is readable, and has one of {@code names}. */
+    static boolean hasRelatedHeader(
+            FileIdentity heldFile, @Nullable InputFile skippedCopy, List<String> names, FileImport.Settings settings) {
+        return findHeader(
+                        heldFile,
+                        skippedCopy,
+                        settings,
+                        header -> !header.columnNames().isEmpty() && !hasUnrelatedNames(List.of(header), names))
+                .isPresent();
+    }
+
     /**
      * If the first of {@code heldFiles} is gone, refuses {@code files} that contradict the oldest skipped one. Its names
      * cannot decide, since it may have been stored in the wrong order itself.

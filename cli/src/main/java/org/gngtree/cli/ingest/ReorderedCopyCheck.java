@@ -1,0 +1,157 @@
+package org.gngtree.cli.ingest;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.gngtree.api.ImportedFile;
+import org.gngtree.cli.ingest.StoredRows.Anchor;
+import org.gngtree.formats.VectorFile;
+
+/** Refuses a new file that shares most of its rows with a held file, in any order. See journal/K5-renamed-partial-copy.md. */
+final class ReorderedCopyCheck {
+    private static final int FIRST_SAMPLE_COUNT = 16;
+
+    /** Among thousands of pairs of files with few distinct rows, one has {@link #FIRST_SAMPLE_COUNT} equal samples by chance. */
+    private static final int CONFIRMING_SAMPLE_COUNT = 128;
+
+    /** The probability that two rows are equal is estimated from so many rows at the start of the new file. */
+    private static final int MAX_ESTIMATION_ROW_COUNT = 1 << 16;
+
+    /** Is added to the number of duplicate rows, which can be below its expected value by chance. */
+    private static final int DUPLICATE_COUNT_MARGIN = 8;
+
+    private final StoredRows storedRows;
+    private final VectorFile file;
+    private final Set<Long> foundHashes;
+
+    /** {@code foundHashes} are those of the anchors that occur in {@code file}. */
+    ReorderedCopyCheck(StoredRows storedRows, VectorFile file, Set<Long> foundHashes) {
+        this.storedRows = storedRows;
+        this.file = file;
+        this.foundHashes = foundHashes;
+    }
+
+    void checkFile() throws IOException {
+        // Unrelated files share reference rows at their ends.
+        Map<ImportedFile, Long> anchorCounts = foundHashes.stream()
+                .flatMap(hash -> storedRows.getAnchors(hash).stream()
+                        .filter(anchor ->
+                                anchor.row() > 0 && anchor.row() < anchor.file().rowCount() - 1)
+                        .map(Anchor::file)
+                        .distinct())
+                .collect(Collectors.groupingBy(known -> known, LinkedHashMap::new, Collectors.counting()));
+        if (anchorCounts.isEmpty()) {
+            return;
+        }
+        long rowCount = Math.min(file.rowCount(), MAX_ESTIMATION_ROW_COUNT);
+        Set<Long> distinctHashes = new HashSet<>();
+        RowHashes.scanFile(file, rowCount, (hashes, _) -> Arrays.stream(hashes).forEach(distinctHashes::add));
+        long duplicateCount = rowCount - distinctHashes.size();
+        double collisionProbability = 2.0 * (duplicateCount + DUPLICATE_COUNT_MARGIN) / rowCount / rowCount;
+        checkCompleteCopies(anchorCounts.keySet().stream()
+                .filter(known -> canBeCompleteCopy(known, duplicateCount))
+                .toList());
+        checkPartialCopies(anchorCounts.entrySet().stream()
+                .filter(entry -> canBePartialCopy(entry.getKey(), entry.getValue(), collisionProbability))
+                .map(Map.Entry::getKey)
+                .toList());
+    }
+
+    /** A longer file contains a short one by chance if few rows are possible. Then rows also repeat elsewhere. */
+    private boolean canBeCompleteCopy(ImportedFile known, long duplicateCount) {
+        if (known.rowCount() < StoredRowCheck.MIN_MATCH_COUNT || known.rowCount() > file.rowCount()) {
+            return false;
+        }
+        boolean needsUniqueRows = known.rowCount() < Math.min(FIRST_SAMPLE_COUNT, file.rowCount());
+        return storedRows
+                .listAnchors(known)
+                .map(anchor -> storedRows.hashRow(known, anchor.row()).whole())
+                .allMatch(hash -> foundHashes.contains(hash)
+                        && (!needsUniqueRows
+                                || (duplicateCount == 0
+                                        && storedRows.getAnchors(hash).size() == 1)));
+    }
+
+    /** Independent files must be expected to share at most half of the shorter one, and a quarter of a copy's anchors must occur. */
+    private boolean canBePartialCopy(ImportedFile known, long anchorCount, double collisionProbability) {
+        long minRowCount = Math.min(known.rowCount(), file.rowCount());
+        return minRowCount * 3 / 4 > StoredRowCheck.MAX_SHARED_ROW_COUNT
+                && collisionProbability * Math.max(known.rowCount(), file.rowCount()) <= 0.5
+                && 4 * anchorCount >= minRowCount / storedRows.getAnchorSpacing();
+    }
+
+    private void checkCompleteCopies(List<ImportedFile> candidates) throws IOException {
+        // Rows that repeat within a file, as those of a few categories do, also occur in unrelated files.
+        List<ImportedFile> matches = filterBySamples(
+                candidates,
+                _ -> FIRST_SAMPLE_COUNT,
+                (known, counts) -> !counts.contains(0)
+                        && counts.stream().filter(count -> count == 1).count()
+                                >= Math.max(
+                                        StoredRowCheck.MIN_MATCH_COUNT,
+                                        Math.min(known.rowCount(), FIRST_SAMPLE_COUNT) * 3 / 4));
+        matches = filterBySamples(matches, _ -> CONFIRMING_SAMPLE_COUNT, (_, counts) -> !counts.contains(0));
+        if (!matches.isEmpty()) {
+            throw storedRows.createError(file, matches.getFirst(), "has only sample rows that this file contains too");
+        }
+    }
+
+    private void checkPartialCopies(List<ImportedFile> candidates) throws IOException {
+        List<ImportedFile> matches =
+                filterByOverlap(filterByOverlap(candidates, FIRST_SAMPLE_COUNT, 0.25), CONFIRMING_SAMPLE_COUNT, 0.75);
+        if (!matches.isEmpty()) {
+            throw storedRows.createError(
+                    file,
+                    matches.getFirst(),
+                    "shares most rows of the shorter of the two files, according to a sample");
+        }
+    }
+
+    /** Keeps the files that share {@code minFraction} of the shorter file, which {@code matchCount} samples represent. */
+    private List<ImportedFile> filterByOverlap(List<ImportedFile> candidates, int matchCount, double minFraction)
+            throws IOException {
+        ToLongFunction<ImportedFile> countSamples =
+                known -> Math.min(known.rowCount(), matchCount * Math.ceilDiv(known.rowCount(), file.rowCount()));
+        return filterBySamples(candidates, countSamples, (known, counts) -> {
+            double foundFraction =
+                    (double) counts.stream().filter(count -> count > 0).count() / countSamples.applyAsLong(known);
+            return foundFraction * known.rowCount() >= minFraction * Math.min(known.rowCount(), file.rowCount());
+        });
+    }
+
+    /** Reads the new file once. {@code condition} receives how often each distinct sample of a candidate occurs in it. */
+    private List<ImportedFile> filterBySamples(
+            List<ImportedFile> candidates,
+            ToLongFunction<ImportedFile> countSamples,
+            BiPredicate<ImportedFile, List<Integer>> condition)
+            throws IOException {
+        Map<ImportedFile, Set<Long>> samplesByFile = new LinkedHashMap<>();
+        Map<Long, Integer> counts = new HashMap<>();
+        for (ImportedFile known : candidates) {
+            Set<Long> samples = storedRows.hashSamples(known, countSamples.applyAsLong(known));
+            samplesByFile.put(known, samples);
+            samples.forEach(hash -> counts.put(hash, 0));
+        }
+        if (!counts.isEmpty()) {
+            RowHashes.scanFile(
+                    file,
+                    file.rowCount(),
+                    (hashes, _) -> Arrays.stream(hashes)
+                            .forEach(hash -> counts.computeIfPresent(hash, (_, count) -> count + 1)));
+        }
+        return samplesByFile.entrySet().stream()
+                .filter(entry -> condition.test(
+                        entry.getKey(),
+                        entry.getValue().stream().map(counts::get).toList()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}

@@ -1,0 +1,96 @@
+package org.gngtree.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** {@code --skip-imported} refuses a file that has a part of the rows of a held file. */
+class OverlappingFileIT extends ImportFixture {
+    @ParameterizedTest
+    @CsvSource({"3700, 7000", "3990, 4000", "1700, 1720", "0, 1200", "2200, 9000"})
+    void rotatedLogIsRefused(int firstRow, int endRow) throws IOException {
+        writeFile("1.csv", formatRows(1000, 4000));
+        assertRowCount(importNewFiles(), 3000);
+        writeFile("2.csv", formatRows(firstRow, endRow));
+
+        importNewFiles().assertFailure("2.csv", "--id 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3000", "300, 5000", "1000, 1500"})
+    void shuffledCopyThatHasLostRowsIsRefused(int firstRow, int endRow) throws IOException {
+        writeFile("1.csv", formatRows(0, 3000));
+        assertRowCount(importNewFiles(), 3000);
+        List<String> lines =
+                new ArrayList<>(formatRows(firstRow, endRow).lines().toList());
+        Collections.shuffle(lines, new Random(1));
+        writeFile("2.csv", String.join("\n", lines));
+
+        importNewFiles().assertFailure("2.csv", "--id 1");
+    }
+
+    /** The held file has nearly every possible row, and the new files repeat few or none of their own. */
+    @Test
+    void independentFilesWhoseRowsOccurInALargeFileAreAppended() throws IOException {
+        Random random = new Random(1);
+        long totalRowCount = 0;
+        for (int rowCount : new int[] {20_000, 40, 150, 900, 3000}) {
+            writeFile(
+                    rowCount + ".csv",
+                    random.ints(rowCount, 0, 5000)
+                            .mapToObj(row -> formatRows(row, row + 1))
+                            .collect(Collectors.joining()));
+            totalRowCount += rowCount;
+
+            assertRowCount(importNewFiles(), totalRowCount);
+        }
+    }
+
+    @Test
+    void filesThatStartAndEndWithManyReferenceRowsAreAppended() throws IOException {
+        for (int day = 1; day <= 2; day++) {
+            writeFile(day + ".csv", formatRows(0, 200) + formatRows(1000 * day, 1000 * (day + 1)) + formatRows(0, 200));
+
+            assertRowCount(importNewFiles(), 1400L * day);
+        }
+    }
+
+    @Test
+    void excerptBetweenTwoAnchorsIsFoundInTheIndex() throws IOException {
+        writeFile("1.csv", formatRows(0, 100_000));
+        assertRowCount(importNewFiles(), 100_000);
+        buildIndex();
+        writeFile("2.csv", formatRows(200_000, 200_010));
+        assertRowCount(importNewFiles(), 100_010);
+        writeFile("3.csv", formatRows(5, 15));
+
+        importNewFiles().assertFailure("3.csv", "--id 1");
+    }
+
+    @Test
+    @ExpectedToFail("K5: an excerpt between two anchors is not found before its rows are indexed")
+    void excerptBetweenTwoAnchorsIsRefusedWithoutAnIndex() throws IOException {
+        writeFile("1.csv", formatRows(0, 100_000));
+        assertRowCount(importNewFiles(), 100_000);
+        writeFile("2.csv", formatRows(5, 15));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+
+    @Test
+    @ExpectedToFail("K5: a short overlap equals reference rows that end one file and start the next")
+    void rotatedLogWithAShortOverlapIsRefused() throws IOException {
+        writeFile("1.csv", formatRows(0, 300));
+        assertRowCount(importNewFiles(), 300);
+        writeFile("2.csv", formatRows(280, 600));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+}
