@@ -1,6 +1,6 @@
 # K3: row files were deleted on too little evidence, and needed an intact index file
 
-**Found by** the project's own records ([lost-input](lost-input.md)). The two parts have different causes.
+**Found by** the project's own records ([lost-input](lost-input.md)). The three parts have different causes.
 
 ## Damage between the check and the deletion
 
@@ -24,12 +24,30 @@ chunk for its rebuild, the chunk needs the index file's ids, and the next build 
 
 **Fix.** `DamagedIndex` verifies only the nodes, the ids and the summary, and skips the codes, which are most of the file.
 
-**What remains.** If those frames are damaged in the builder's copy and no other copy is intact, the rows still count as missing, and
-the row file is kept. Once every copy is destroyed no fix is possible: a row file holds the values in leaf order, and the
-only record of their ids is then the chunk's 64-bit checksum, which does not determine a permutation of thousands of rows.
-Ids in the row file would be a fourth copy of them. That needs a new format, and would not help any stored version, so it was not built.
+**Cost of both.** A retirement or drain reads all three replicas of the input, on their own workers, instead of one.
 
-**Cost.** A retirement or drain reads all three replicas of the input, on their own workers, instead of one.
+## A row file without any index file
 
-**Tests.** `LostChunkTest.rowFilesAreDeletedOnlyOnceAllReplicasAreIntact` and `damagedIndexFileSuppliesTheIdsOfItsRowFile`.
-`chunkIsRestoredFromARowFileWithoutAnIndexFile` is expected to fail.
+**How it showed.** Every copy of a chunk and of an index file was destroyed. That shard's rows of the chunk counted as missing, and its row file blocked a drain.
+
+**Cause.** A row file held its values in leaf order, and only the index file had their ids.
+
+**Fix.** Format 2 of the [row file](../docs/file-formats.md#row-file) adds the ids, and a frame with the subtrees' sizes, since a retired version has no manifest.
+`SurvivingRows` reads them if the index file fails. A corrupt block of ids loses only its own rows, and the file is then kept, in case an index file returns.
+
+- The ids follow the rows. The position of a row then does not depend on the first frame, so with an index file a damaged start still loses no other rows.
+- `StartBuild` records the format. Refilling an old version's row file in format 2 gives one name two contents, which the simulation reports as `file-changed`.
+- A local index has no chunks, and keeps format 1.
+
+**What cannot be fixed.** A row file of format 1 has no ids. Once its index file and the chunk are destroyed, their only record is the chunk's 64-bit checksum, which does
+not determine a permutation of thousands of rows. A dataset is therefore covered from its first build under 0.4.0.
+
+**Cost.** 3 bytes per row for ids up to 16 million and 4 up to 4 billion, on disk and in the page cache of a preloaded file: 1.2% to 1.6% of a row file at 64 dimensions, and 38% to 50% at 2.
+Measured on 300,000 rows of 64 dimensions: 78,004,486 bytes instead of 77,100,378. The writer buffers no ids, but passes over them twice more. Opening a row file reads one more frame.
+
+**Checked on processes.** Versions of 0.2.0 and 0.3.0 answered and verified after an upgrade, and their refilled row files had the original SHA-256. A new build had the same digest.
+With all its chunks and index files deleted on all workers, every file returned with its SHA-256 in 21 s.
+
+**Tests.** `RowFileIdsTest`, and in `LostChunkTest`: `rowFilesAreDeletedOnlyOnceAllReplicasAreIntact`, `damagedIndexFileSuppliesTheIdsOfItsRowFile`,
+`retiredVersionReturnsItsRowsWithoutIndexFiles`, `rowFileWithCorruptIdsIsKeptUntilItsIndexFileReturns`, `rowFileOfAnEarlierReleaseIsRefilledWithItsOriginalBytes` and
+`chunkIsRestoredFromARowFileWithoutAnIndexFile`.

@@ -252,7 +252,8 @@ class LostChunkTest {
     /** The header of each index file is damaged, and a restart has cleared the copies in memory. */
     @Test
     void damagedIndexFileSuppliesTheIdsOfItsRowFile() {
-        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            scenario.buildVersionWithoutRowFileIds();
             Blob index = scenario.getIndexBlob(findShardOfFirstChunk());
             scripted.listHolders(index)
                     .forEach(holder -> getFile(holder, index.name()).invertByte(0));
@@ -263,7 +264,6 @@ class LostChunkTest {
     }
 
     @Test
-    @ExpectedToFail("K3: a row file has no ids once every copy of its index file is destroyed")
     void chunkIsRestoredFromARowFileWithoutAnIndexFile() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             scenario.destroyFile(scenario.getIndexBlob(findShardOfFirstChunk()).name());

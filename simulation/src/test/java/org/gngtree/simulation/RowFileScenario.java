@@ -11,11 +11,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.BuildRequest;
+import org.gngtree.api.BuildState;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.BuildCommands;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Version;
 import org.gngtree.cluster.config.ClusterSettings;
@@ -24,6 +26,8 @@ import org.gngtree.cluster.node.ClusterNode;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.NodeRuntime;
 import org.gngtree.cluster.runtime.ReplicatedLog;
+import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.io.FileHeader;
 import org.gngtree.simulation.cluster.ClusterListener;
 import org.gngtree.simulation.cluster.ClusterShape;
 import org.gngtree.simulation.cluster.SimulatedCluster;
@@ -85,6 +89,25 @@ final class RowFileScenario {
             scripted.client.sleep(Duration.ofMillis(1));
         }
         assertThat(getVersion().buildId()).isEqualTo(buildId);
+    }
+
+    /** Stops the cluster when a build has started, and removes the row file format from its log entry, as release 0.3.0 wrote it. */
+    void buildVersionWithoutRowFileIds() {
+        long buildId = submitBuild(ExecutionPlan.RowFiles.ON_BUILDER);
+        while (cluster.getCommittedCatalog().requireBuild(buildId).state() == BuildState.QUEUED) {
+            scripted.client.sleep(Duration.ofMillis(1));
+        }
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        cluster.rewriteLog(command -> command instanceof BuildCommands.StartBuild start
+                ? new BuildCommands.StartBuild(start.buildId(), start.subtreeRowLimit(), start.contentHash(), null)
+                : command);
+        cluster.getNodes().forEach(cluster::startNode);
+        assertThat(scripted.builds.awaitBuild(buildId).state()).isEqualTo(BuildState.COMMITTED);
+        assertThat(listRowFiles().values())
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(FileHeader.readHeader(new ArrayByteSource(file.getContents()))
+                                .formatVersion())
+                        .isEqualTo(1));
     }
 
     Version getVersion() {

@@ -26,6 +26,7 @@ import org.gngtree.cluster.repair.InputRepair;
 import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.storage.DiskSpace;
 import org.gngtree.cluster.storage.ReplicaHealth;
+import org.gngtree.core.rows.RowFileFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,8 +157,8 @@ public final class BuildQueue {
                 specification.toTreeParameters(),
                 specification.rowCount(),
                 catalog.requireDataset(specification.dataset()).dimension());
-        leadership.commitCommand(
-                new BuildCommands.StartBuild(build.id(), limit, catalog.computeContentHash(build.id(), limit)));
+        leadership.commitCommand(new BuildCommands.StartBuild(
+                build.id(), limit, catalog.computeContentHash(build.id(), limit), RowFileFormat.WITH_IDS));
         return true;
     }
 

@@ -5,11 +5,13 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.gngtree.api.BuildProfile;
 import org.gngtree.api.BuildState;
 import org.gngtree.api.BuildStatus;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.rows.RowFileFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subtreeRowLimit fixed when the build starts, so that every leader derives the same shards; 0 while queued
  * @param contentHash see {@link BuildKey}; null while queued
+ * @param rowFileFormat fixed when the build starts, so that a rewritten row file has the original's bytes; null while
+ *     queued, and for a build that a release before 0.4.0 started
  * @param checkpoint the newest stored upper tree
  * @param version set by the entry that publishes the tree; the build is reported as committed once nodes serve it
  */
@@ -26,6 +30,7 @@ public record Build(
         BuildState state,
         long subtreeRowLimit,
         @Nullable Long contentHash,
+        @Nullable RowFileFormat rowFileFormat,
         Progress progress,
         @Nullable Checkpoint checkpoint,
         @Nullable Version version,
@@ -39,23 +44,55 @@ public record Build(
         return state == BuildState.RUNNING && progress.waitingReason() == null;
     }
 
-    Build withStart(long limit, @Nullable Long hash) {
-        return new Build(id, specification, BuildState.RUNNING, limit, hash, progress, checkpoint, version, outcome);
+    public RowFileFormat resolveRowFileFormat() {
+        return Objects.requireNonNullElse(rowFileFormat, RowFileFormat.WITHOUT_IDS);
+    }
+
+    Build withStart(long limit, @Nullable Long hash, @Nullable RowFileFormat format) {
+        return new Build(
+                id, specification, BuildState.RUNNING, limit, hash, format, progress, checkpoint, version, outcome);
     }
 
     Build withProgress(Progress newProgress) {
         return new Build(
-                id, specification, state, subtreeRowLimit, contentHash, newProgress, checkpoint, version, outcome);
+                id,
+                specification,
+                state,
+                subtreeRowLimit,
+                contentHash,
+                rowFileFormat,
+                newProgress,
+                checkpoint,
+                version,
+                outcome);
     }
 
     Build withCheckpoint(Checkpoint newCheckpoint) {
         return new Build(
-                id, specification, state, subtreeRowLimit, contentHash, progress, newCheckpoint, version, outcome);
+                id,
+                specification,
+                state,
+                subtreeRowLimit,
+                contentHash,
+                rowFileFormat,
+                progress,
+                newCheckpoint,
+                version,
+                outcome);
     }
 
     Build withVersion(Version newVersion) {
         return new Build(
-                id, specification, state, subtreeRowLimit, contentHash, progress, checkpoint, newVersion, outcome);
+                id,
+                specification,
+                state,
+                subtreeRowLimit,
+                contentHash,
+                rowFileFormat,
+                progress,
+                checkpoint,
+                newVersion,
+                outcome);
     }
 
     Build withOutcome(BuildState finalState, Outcome newOutcome) {
@@ -65,7 +102,16 @@ public record Build(
                 null,
                 progress.phaseSeconds());
         return new Build(
-                id, specification, finalState, subtreeRowLimit, contentHash, finalProgress, null, version, newOutcome);
+                id,
+                specification,
+                finalState,
+                subtreeRowLimit,
+                contentHash,
+                rowFileFormat,
+                finalProgress,
+                null,
+                version,
+                newOutcome);
     }
 
     /** Returns the public view of this build. */

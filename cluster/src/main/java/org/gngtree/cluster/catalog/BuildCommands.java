@@ -10,6 +10,7 @@ import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ExecutionPlan;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.gng.TreeParameters;
+import org.gngtree.core.rows.RowFileFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that move a build through its life cycle. */
@@ -102,19 +103,22 @@ public final class BuildCommands {
                     submitEpochMillis);
             Build.Progress progress = new Build.Progress(0, BuildPhase.QUEUED.getName(), null, Map.of());
             long id = editor.allocateId();
-            editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, null, progress, null, null, null));
+            editor.putBuild(new Build(id, specification, BuildState.QUEUED, 0, null, null, progress, null, null, null));
             return id;
         }
     }
 
     /** Starts a queued build. A later leader keeps the first {@code subtreeRowLimit}. */
     public record StartBuild(
-            long buildId, long subtreeRowLimit, @Nullable Long contentHash) implements Command {
+            long buildId,
+            long subtreeRowLimit,
+            @Nullable Long contentHash,
+            @Nullable RowFileFormat rowFileFormat) implements Command {
         @Override
         public long applyTo(CatalogEditor editor) {
             Build build = requireActiveBuild(editor, buildId);
             if (build.state() == BuildState.QUEUED) {
-                editor.putBuild(build.withStart(subtreeRowLimit, contentHash));
+                editor.putBuild(build.withStart(subtreeRowLimit, contentHash, rowFileFormat));
             }
             return 0;
         }

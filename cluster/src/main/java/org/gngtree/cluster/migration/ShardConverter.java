@@ -3,7 +3,6 @@ package org.gngtree.cluster.migration;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.gngtree.cluster.build.publish.RowFilePlan;
 import org.gngtree.cluster.build.publish.ShardFiles;
 import org.gngtree.cluster.build.workspace.BuildSizing;
 import org.gngtree.cluster.build.workspace.TaskSlots;
@@ -81,11 +80,11 @@ public final class ShardConverter {
     private Blob writeFiles(Catalog catalog, String shardName) {
         BuildKey key = catalog.getBuildKey(BlobNames.getOwnerId(shardName));
         int shardIndex = BlobNames.getIndex(shardName);
-        Build.Specification specification = catalog.requireBuild(key.id()).specification();
+        Build build = catalog.requireBuild(key.id());
         Manifest manifest = manifests.getManifest(catalog, key.id()).manifest();
         ShardSummary summary = manifest.getSummary(shardIndex);
         long expectedBytes = BuildSizing.estimateIndexBytes(
-                specification.toTreeParameters(),
+                build.specification().toTreeParameters(),
                 summary.getRowCount(),
                 manifest.getUpperTree().getDimension());
         try (TemporaryFile file = store.createTemporaryFile(expectedBytes)) {
@@ -94,8 +93,7 @@ public final class ShardConverter {
                     Scheduler.WorkClass.BACKGROUND,
                     source -> ShardFileReader.readSubtrees(source, shardName, summary));
             String indexName = key.getIndexName(shardIndex);
-            RowFilePlan plan = RowFilePlan.fromExecutionPlan(specification.plan());
-            try (ShardFiles files = new ShardFiles(store, plan, indexName, expectedBytes, subtrees)) {
+            try (ShardFiles files = new ShardFiles(store, build, indexName, expectedBytes, subtrees)) {
                 files.writeFiles(file, node.memory());
                 Blob index = file.commitAs(indexName);
                 files.commitCacheFiles();

@@ -95,7 +95,7 @@ public final class ChunkRestorer {
         }
     }
 
-    /** Returns false if a sector was unreadable. */
+    /** Returns false if a sector or an id was unreadable. */
     private boolean readFile(String worker, String name, LostChunk lost, ChunkAssembly assembly) {
         boolean hasReadError = false;
         for (int row = 0; row != SurvivingRows.END_OF_FILE && assembly.countMissingRows() > 0; ) {
@@ -108,7 +108,7 @@ public final class ChunkRestorer {
             assembly.addRows(rows);
         }
         if (hasReadError) {
-            LOG.warn("File {} on {} has unreadable sectors", name, worker);
+            LOG.warn("File {} on {} has unreadable sectors or ids", name, worker);
         }
         return !hasReadError;
     }

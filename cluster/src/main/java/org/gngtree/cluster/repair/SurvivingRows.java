@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.gngtree.api.ApiException;
 import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -29,14 +30,17 @@ import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.migration.ShardFileReader;
 import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowFileFormat;
+import org.gngtree.core.rows.RowFileIds;
 import org.gngtree.core.shard.ChunkFile;
 import org.gngtree.core.shard.DamagedIndex;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 
 /**
  * Serves the rows of a lost chunk that this worker has in other files: damaged replicas, partial chunks, row files with the
- * ids of their index files, and shard files of release 0.1.0. The catalog need not list those files. A block that fails its
+ * ids of their index files or else their own, and shard files of release 0.1.0. The catalog need not list those files. A block that fails its
  * checksum is skipped. So is an unreadable one, but the reply says so and any other error fails the call, so that the file is kept and
  * read again.
  */
@@ -47,7 +51,7 @@ public final class SurvivingRows {
     static final RpcMethod<LostChunk, FileList> LIST =
             RpcMethod.define("repair.list", RpcMethod.Purpose.CONTROL, TIMEOUT, LostChunk.class, FileList.class);
 
-    /** The reply has the int32 start row of the next page, or {@link #END_OF_FILE}, a byte that is 1 after a read error, and a {@link RowBlock}. */
+    /** The reply has the int32 start row of the next page, or {@link #END_OF_FILE}, a byte that is 1 after a read error or a corrupt block of ids, and a {@link RowBlock}. */
     static final RpcMethod<PageRequest, ByteBuffer> READ = new RpcMethod<>(
             "repair.read", RpcMethod.Purpose.REPLICATION, TIMEOUT, Codec.createCbor(PageRequest.class), Codec.BULK);
 
@@ -92,20 +96,36 @@ public final class SurvivingRows {
         String name = request.fileName;
         Page page = new Page(request, node.settings().transferBytes());
         if (BlobKind.ROWS.matchesName(name)) {
-            ShardSummary summary = selectIndexedRows(BlobNames.getSiblingName(name, BlobKind.INDEX), page);
-            return readDamagedFile(
-                    name, source -> page.readSelectedRows(RowFile.openDamaged(source, name, summary)::visitRows));
+            return readRowFile(name, page);
         }
         return BlobKind.SHARD.matchesName(name)
                 ? store.readBlob(name, Scheduler.WorkClass.BACKGROUND, page::readShardFile)
                 : readDamagedFile(name, page::readChunkFile);
     }
 
+    /** Prefers the ids of the index file, with which damage to the row file's first frame or ids costs no row. */
+    private Page readRowFile(String name, Page page) {
+        RowFileFormat format =
+                node.getCatalog().requireBuild(BlobNames.getOwnerId(name)).resolveRowFileFormat();
+        ShardShape shape;
+        try {
+            shape = ShardShape.fromSummaries(selectIndexedRows(BlobNames.getSiblingName(name, BlobKind.INDEX), page)
+                    .decodeSubtrees());
+        } catch (ApiException error) {
+            if (format == RowFileFormat.WITHOUT_IDS) {
+                throw error;
+            }
+            return readDamagedFile(
+                    name, source -> page.readRowFile(source, page.selectRowsByStoredIds(source), format));
+        }
+        return readDamagedFile(name, source -> page.readRowFile(source, shape, format));
+    }
+
     private Page readDamagedFile(String name, BlobStore.FileReader<Page> reader) {
         return store.readBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
             ZeroFillingSource damaged = new ZeroFillingSource(source);
             Page page = reader.readFile(damaged);
-            page.hasReadError = damaged.hasUnreadableSectors();
+            page.hasReadError |= damaged.hasUnreadableSectors();
             return page;
         });
     }
@@ -165,6 +185,18 @@ public final class SurvivingRows {
             selectRows(chunk.rowCount(), row -> chunk.firstId() + row);
             return readSelectedRows((rowIndexes, visitor) ->
                     file.visitRows(rowIndexes, (values, index) -> visitor.visitRow(index, values)));
+        }
+
+        Page readRowFile(ByteSource source, ShardShape shape, RowFileFormat format) throws IOException {
+            return readSelectedRows(RowFile.openDamaged(source, request.fileName, shape, format)::visitRows);
+        }
+
+        /** Unknown ids count as a read error, so that the row file is kept for the case that its index file returns. */
+        ShardShape selectRowsByStoredIds(ByteSource source) throws IOException {
+            RowFileIds ids = new RowFileIds(source, request.fileName);
+            selectRows(Math.toIntExact(ids.getShape().getRowCount()), ids::readId);
+            hasReadError = ids.hasUnknownIds();
+            return ids.getShape();
         }
 
         /** A shard file can only be decoded as a whole, so it yields one page of any size. */

@@ -10,9 +10,18 @@ package org.gngtree.core.io;
 public record BlockLayout(long position, int recordSize, int recordCount, long salt) {
     private static final int TARGET_BLOCK_SIZE = 1024;
 
+    /** Returns the size of {@code recordCount} records with the checksums of their blocks. */
+    public static long computeSectionSize(int recordSize, long recordCount) {
+        return recordCount * recordSize + Math.ceilDiv(recordCount, countBlockRecords(recordSize)) * Integer.BYTES;
+    }
+
+    private static int countBlockRecords(int recordSize) {
+        return Math.max(1, TARGET_BLOCK_SIZE / recordSize);
+    }
+
     /** Returns the number of records in every block but the last. */
     public int getBlockRecordCount() {
-        return Math.max(1, TARGET_BLOCK_SIZE / recordSize);
+        return countBlockRecords(recordSize);
     }
 
     /** Returns the size of a full block, including its checksum. */
@@ -38,8 +47,6 @@ public record BlockLayout(long position, int recordSize, int recordCount, long s
     }
 
     public long getEndPosition() {
-        return position
-                + (long) recordCount * recordSize
-                + (long) Math.ceilDiv(recordCount, getBlockRecordCount()) * Integer.BYTES;
+        return position + computeSectionSize(recordSize, recordCount);
     }
 }

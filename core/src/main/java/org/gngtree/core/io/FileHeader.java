@@ -74,7 +74,8 @@ public record FileHeader(String formatName, int formatVersion, String instanceId
         return salt;
     }
 
-    private static FileHeader readHeader(ByteSource source) throws IOException {
+    /** Returns the verified header of {@code source}, of any format and version. */
+    public static FileHeader readHeader(ByteSource source) throws IOException {
         ByteBuffer prefix = Buffers.allocate(PREFIX_SIZE);
         source.readFully(0, prefix);
         prefix.flip();

@@ -141,6 +141,17 @@ public final class RecordReader {
         return blockOffset + (record - firstLoadedRecord - block * blockRecordCount) * recordSize;
     }
 
+    /** Reads all blocks of a section, and throws {@link CorruptDataException} if one fails its checksum. */
+    public void checkRecords(ByteSource source, BlockLayout layout) throws IOException {
+        for (int record = 0; record < layout.recordCount(); ) {
+            int endRecord = record + Math.min(getMaxLoadCount(layout), layout.recordCount() - record);
+            loadRecords(source, layout, record, endRecord);
+            for (; record < endRecord; record += blockRecordCount) {
+                locateRecord(record);
+            }
+        }
+    }
+
     /** Returns the bytes of the last load and at least eight more. Only located records are verified. */
     public byte[] getBytes() {
         return bytes;

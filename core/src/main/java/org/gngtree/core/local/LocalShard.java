@@ -12,6 +12,7 @@ import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.DurableFiles;
 import org.gngtree.core.io.FileByteSource;
 import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.ShardIndex;
@@ -40,7 +41,8 @@ record LocalShard(Path directory, int shardIndex) {
                 OutputFile rows = OutputFile.createUncached(LocalIndex.getRowFilePath(directory, shardIndex));
                 OutputFile cells = OutputFile.createCached(LocalIndex.getCellFilePath(directory, shardIndex))) {
             ShardShape shape = ShardShape.fromSubtrees(subtrees);
-            RowSink rowSink = RowFileWriter.createSink(rows.getStream(), LocalIndex.INSTANCE_ID, shape);
+            RowSink rowSink = RowFileWriter.createSink(
+                    rows.getStream(), LocalIndex.INSTANCE_ID, RowFileFormat.WITHOUT_IDS, subtrees);
             RowSink cellSink = CellFileWriter.createSink(cells.getStream(), LocalIndex.INSTANCE_ID, shape);
             ShardSummary summary = IndexWriter.write(index.getStream(), LocalIndex.INSTANCE_ID, subtrees, leafRows -> {
                 rowSink.addRows(leafRows);

@@ -18,9 +18,10 @@ import org.gngtree.core.search.Query;
 import org.gngtree.core.search.RowRequest;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one shard in the order of its index, without ids; see {@link RowFileWriter}. Rows are verified as they are
+ * The rows of one shard in the order of its index; see {@link RowFileWriter}. Rows are verified as they are
  * read, so damage causes a {@link CorruptDataException} and never a wrong value. Thread-safe.
  */
 public final class RowFile implements RowReader, Closeable {
@@ -31,10 +32,17 @@ public final class RowFile implements RowReader, Closeable {
 
     private final int dimension;
 
-    private RowFile(ByteSource source, BlockLayout[] sections, int[] firstRows) {
+    /** Null if the file has no ids, or was opened as damaged. */
+    private final @Nullable BlockLayout idSection;
+
+    private RowFile(ByteSource source, BlockLayout[] sections, @Nullable BlockLayout idSection) {
         this.source = source;
         this.sections = sections;
-        this.firstRows = firstRows;
+        this.idSection = idSection;
+        this.firstRows = new int[sections.length + 1];
+        for (int index = 0; index < sections.length; index++) {
+            firstRows[index + 1] = firstRows[index] + sections[index].recordCount();
+        }
         this.dimension = sections[0].recordSize() / Float.BYTES;
     }
 
@@ -44,31 +52,45 @@ public final class RowFile implements RowReader, Closeable {
      * @throws CorruptDataException if the file is truncated or was written for other subtrees than {@code expected}
      */
     public static RowFile open(ByteSource source, String instanceId, ShardSummary expected) throws IOException {
-        SectionReader reader = new SectionReader(source, RowFileWriter.createHeader(instanceId));
-        RowFile file = locateSections(source, reader, expected);
+        RowFileFormat format = RowFileFormat.readFormat(source);
+        SectionReader reader = new SectionReader(source, format.createHeader(instanceId));
+        RowFileLayout layout = format == RowFileFormat.WITH_IDS ? RowFileLayout.fromBytes(reader.readFrame()) : null;
+        BlockLayout[] sections = skipRowSections(reader, ShardShape.fromSummaries(expected.decodeSubtrees()));
+        RowFile file = new RowFile(source, sections, layout == null ? null : layout.skipIdSection(reader));
         reader.readFrame();
         reader.checkEndOfFile();
         return file;
     }
 
-    /** Opens a row file without any check, so that its intact blocks can be read. */
-    public static RowFile openDamaged(ByteSource source, String instanceId, ShardSummary expected) throws IOException {
-        return locateSections(
-                source, SectionReader.openDamaged(source, RowFileWriter.createHeader(instanceId)), expected);
+    /**
+     * Opens a row file without any check, so that its intact blocks of rows can be read.
+     *
+     * @param expectedFormat applies if the header is damaged
+     */
+    public static RowFile openDamaged(
+            ByteSource source, String instanceId, ShardShape shape, RowFileFormat expectedFormat) throws IOException {
+        RowFileFormat format;
+        try {
+            format = RowFileFormat.readFormat(source);
+        } catch (CorruptDataException error) {
+            format = expectedFormat;
+        }
+        SectionReader reader = SectionReader.openDamaged(source, format.createHeader(instanceId));
+        if (format == RowFileFormat.WITH_IDS) {
+            reader.skipFrame(RowFileLayout.computeEncodedSize(shape));
+        }
+        return new RowFile(source, skipRowSections(reader, shape), null);
     }
 
-    private static RowFile locateSections(ByteSource source, SectionReader reader, ShardSummary expected)
-            throws IOException {
-        ShardShape shape = ShardShape.fromSummaries(expected.decodeSubtrees());
+    /** Returns the layout of each subtree's rows. */
+    static BlockLayout[] skipRowSections(SectionReader reader, ShardShape shape) throws IOException {
         BlockLayout[] sections = new BlockLayout[shape.sections().size()];
-        int[] firstRows = new int[sections.length + 1];
         for (int index = 0; index < sections.length; index++) {
             ShardShape.Section subtree = shape.sections().get(index);
             reader.extendSalt(subtree.contentKey());
             sections[index] = reader.skipRecords(shape.dimension() * Float.BYTES, subtree.rowCount());
-            firstRows[index + 1] = firstRows[index] + subtree.rowCount();
         }
-        return new RowFile(source, sections, firstRows);
+        return sections;
     }
 
     @Override
@@ -117,11 +139,14 @@ public final class RowFile implements RowReader, Closeable {
         return parts;
     }
 
-    /** Reads all rows, and throws {@link CorruptDataException} if one fails its checksum. */
+    /** Reads all rows and ids, and throws {@link CorruptDataException} if one fails its checksum. */
     public void checkRows() throws IOException {
         RecordReader reader = new RecordReader();
         for (BlockLayout section : sections) {
-            reader.visitRows(source, section, RowGroups.createRange(0, section.recordCount()), (_, _) -> {});
+            reader.checkRecords(source, section);
+        }
+        if (idSection != null) {
+            reader.checkRecords(source, idSection);
         }
     }
 

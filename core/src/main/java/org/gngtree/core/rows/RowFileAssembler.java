@@ -2,6 +2,7 @@ package org.gngtree.core.rows;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.shard.RowChecksum;
@@ -15,11 +16,17 @@ import org.gngtree.core.shard.ShardSummary;
 public final class RowFileAssembler {
     private final RowFileWriter writer;
     private final ShardSummary summary;
+    private final long[] ids;
     private long addedRowCount;
     private long rowChecksum;
 
-    public RowFileAssembler(OutputStream output, String instanceId, ShardSummary summary) throws IOException {
-        this.writer = new RowFileWriter(output, instanceId, ShardShape.fromSummaries(summary.decodeSubtrees()));
+    /** Starts the file of the index with {@code summary}, whose rows have {@code ids} in index order. */
+    public RowFileAssembler(
+            OutputStream output, String instanceId, RowFileFormat format, ShardSummary summary, long[] ids)
+            throws IOException {
+        ShardShape shape = ShardShape.fromSummaries(summary.decodeSubtrees());
+        this.writer = new RowFileWriter(output, instanceId, format, RowFileLayout.fromIds(shape, Arrays.stream(ids)));
+        this.ids = ids;
         this.summary = summary;
     }
 
@@ -40,6 +47,6 @@ public final class RowFileAssembler {
             throw new CorruptDataException("got %d rows with the checksum %016x, expected %d rows with %016x"
                     .formatted(addedRowCount, rowChecksum, summary.getRowCount(), summary.getRowChecksum()));
         }
-        writer.writeTrailer();
+        writer.writeTrailer(Arrays.stream(ids).iterator()::nextLong);
     }
 }

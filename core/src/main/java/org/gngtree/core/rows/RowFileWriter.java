@@ -4,24 +4,25 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.gngtree.core.data.Buffers;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.data.RowSink;
 import org.gngtree.core.io.BlockLayout;
-import org.gngtree.core.io.FileHeader;
 import org.gngtree.core.io.FloatCodec;
 import org.gngtree.core.io.SectionWriter;
 import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.tree.Subtree;
 
 /**
- * Writes a {@link RowFile}: the header, one section of float32 records per subtree, and an empty frame. Each subtree's hash
+ * Writes a {@link RowFile}: the header, one section of float32 records per subtree, and an empty frame.
+ * {@link RowFileFormat#WITH_IDS} adds a {@link RowFileLayout} before the rows and a section of ids after them. Each subtree's hash
  * extends the salt of all later checksums, so the checksum of the last frame identifies the content of the whole file. The
  * caller flushes and closes the output.
  */
 public final class RowFileWriter {
-    private static final String FORMAT_NAME = "rows";
-    private static final int VERSION_INITIAL = 1;
-
+    private final RowFileFormat format;
+    private final RowFileLayout layout;
     private final SectionWriter writer;
     private final Iterator<ShardShape.Section> sections;
     private final int blockRowCount;
@@ -33,27 +34,42 @@ public final class RowFileWriter {
     private int remainingRowCount;
 
     /** Writes the header. The caller then adds the shard's rows in order, and writes the trailer. */
-    RowFileWriter(OutputStream output, String instanceId, ShardShape shape) throws IOException {
-        writer = new SectionWriter(output, createHeader(instanceId));
+    RowFileWriter(OutputStream output, String instanceId, RowFileFormat format, RowFileLayout layout)
+            throws IOException {
+        this.format = format;
+        this.layout = layout;
+        writer = new SectionWriter(output, format.createHeader(instanceId));
+        if (format == RowFileFormat.WITH_IDS) {
+            writer.writeFrame(layout.toBytes());
+        }
+        ShardShape shape = layout.shape();
         sections = shape.sections().iterator();
         blockRowCount = new BlockLayout(0, shape.dimension() * Float.BYTES, 0, 0).getBlockRecordCount();
         pendingRows = new RowBlock(shape.dimension(), blockRowCount);
     }
 
-    /** Starts a file, which is complete once the returned sink has received all rows of {@code shape} in index order. */
-    public static RowSink createSink(OutputStream output, String instanceId, ShardShape shape) throws IOException {
-        RowFileWriter file = new RowFileWriter(output, instanceId, shape);
+    /** Returns an upper bound of the size of the records in any format, which counts eight bytes per id. */
+    public static long estimateFileSize(long rowCount, int dimension) {
+        return BlockLayout.computeSectionSize(dimension * Float.BYTES, rowCount)
+                + BlockLayout.computeSectionSize(Long.BYTES, rowCount);
+    }
+
+    /** Starts a file, which is complete once the returned sink has received all rows of {@code subtrees} in index order. */
+    public static RowSink createSink(
+            OutputStream output, String instanceId, RowFileFormat format, List<Subtree> subtrees) throws IOException {
+        RowFileWriter file = new RowFileWriter(output, instanceId, format, RowFileLayout.fromSubtrees(subtrees));
         return rows -> {
             file.addRows(rows);
             if (file.remainingRowCount == 0 && !file.sections.hasNext()) {
-                file.writeTrailer();
+                file.writeTrailer(new SubtreeIds(subtrees));
             }
         };
     }
 
     /** Writes the row file of a whole shard. */
-    public static void write(OutputStream output, String instanceId, List<Subtree> subtrees) throws IOException {
-        Subtree.streamLeaves(subtrees, createSink(output, instanceId, ShardShape.fromSubtrees(subtrees)));
+    public static void write(OutputStream output, String instanceId, RowFileFormat format, List<Subtree> subtrees)
+            throws IOException {
+        Subtree.streamLeaves(subtrees, createSink(output, instanceId, format, subtrees));
     }
 
     /** Adds any number of the next rows. Rows beyond the last subtree are ignored. */
@@ -72,7 +88,14 @@ public final class RowFileWriter {
         }
     }
 
-    void writeTrailer() throws IOException {
+    /** Ends the file. {@code ids} supplies the id of each row in index order, so that the writer need not buffer them. */
+    void writeTrailer(LongSupplier ids) throws IOException {
+        if (format == RowFileFormat.WITH_IDS) {
+            writer.writeRecords(
+                    layout.getIdSize(),
+                    Math.toIntExact(layout.shape().getRowCount()),
+                    (_, bytes, offset) -> Buffers.LONGS.set(bytes, offset, ids.getAsLong() - layout.minId()));
+        }
         writer.writeFrame(new byte[0]);
     }
 
@@ -100,7 +123,24 @@ public final class RowFileWriter {
         return rowCount;
     }
 
-    static FileHeader createHeader(String instanceId) {
-        return new FileHeader(FORMAT_NAME, VERSION_INITIAL, instanceId);
+    /** Supplies the ids of subtrees in index order. */
+    private static final class SubtreeIds implements LongSupplier {
+        private final Iterator<Subtree> subtrees;
+        private Subtree subtree;
+        private int nextRow;
+
+        SubtreeIds(List<Subtree> subtrees) {
+            this.subtrees = subtrees.iterator();
+            subtree = this.subtrees.next();
+        }
+
+        @Override
+        public long getAsLong() {
+            if (nextRow == subtree.root().rowCount()) {
+                subtree = subtrees.next();
+                nextRow = 0;
+            }
+            return subtree.rows().getIds()[subtree.rowOrder()[nextRow++]];
+        }
     }
 }

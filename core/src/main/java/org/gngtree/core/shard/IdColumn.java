@@ -6,7 +6,7 @@ import org.gngtree.core.data.Buffers;
  * The ids of a subtree's rows in row order. Each is stored as its difference from the smallest, in the fewest bytes that
  * hold the largest difference. Eight zero bytes follow, so that every id is one 64-bit load.
  */
-final class IdColumn {
+public final class IdColumn {
     private final byte[] bytes;
     private final long minId;
     private final int firstRow;
@@ -17,11 +17,11 @@ final class IdColumn {
         this.bytes = bytes;
         minId = root.minId();
         firstRow = root.firstRow();
-        idSize = computeIdSize(root);
+        idSize = computeIdSize(root.minId(), root.maxId());
     }
 
     static IdColumn encodeIds(IndexNode root, long[] ids) {
-        int idSize = computeIdSize(root);
+        int idSize = computeIdSize(root.minId(), root.maxId());
         byte[] bytes = new byte[Math.toIntExact((long) ids.length * idSize + Long.BYTES)];
         for (int row = 0; row < ids.length; row++) {
             Buffers.LONGS.set(bytes, row * idSize, ids[row] - root.minId());
@@ -29,14 +29,19 @@ final class IdColumn {
         return new IdColumn(root, bytes);
     }
 
-    private static int computeIdSize(IndexNode root) {
-        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros((root.maxId() - root.minId()) | 1), Byte.SIZE);
+    /** Returns the number of bytes that hold any id's difference from {@code minId}. */
+    public static int computeIdSize(long minId, long maxId) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros((maxId - minId) | 1), Byte.SIZE);
     }
 
     /** @param row a row index of the shard */
     long getId(int row) {
-        long word = (long) Buffers.LONGS.get(bytes, (row - firstRow) * idSize);
-        return minId + (word & (-1L >>> (Long.SIZE - idSize * Byte.SIZE)));
+        return minId + decodeDifference(bytes, (row - firstRow) * idSize, idSize);
+    }
+
+    /** Returns the unsigned integer of {@code idSize} bytes at {@code offset}, where eight bytes must be readable. */
+    public static long decodeDifference(byte[] bytes, int offset, int idSize) {
+        return (long) Buffers.LONGS.get(bytes, offset) & (-1L >>> (Long.SIZE - idSize * Byte.SIZE));
     }
 
     byte[] getBytes() {

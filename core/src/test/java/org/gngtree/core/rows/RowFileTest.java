@@ -15,24 +15,39 @@ import org.gngtree.core.data.CorruptDataException;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.gng.RowGroups;
 import org.gngtree.core.io.ArrayByteSource;
+import org.gngtree.core.io.BlockLayout;
 import org.gngtree.core.shard.IndexWriter;
 import org.gngtree.core.shard.InputKind;
+import org.gngtree.core.shard.ShardShape;
 import org.gngtree.core.shard.ShardSummary;
 import org.gngtree.core.tree.Subtree;
 import org.gngtree.core.tree.TreeNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes row files of three subtrees and compares what is read with the subtrees' rows. */
+@ParameterizedClass
+@EnumSource(RowFileFormat.class)
 class RowFileTest {
     private static final String INSTANCE_ID = "rows";
+    private static final int EMPTY_FRAME_SIZE = 12;
+
+    private final RowFileFormat format;
+
+    RowFileTest(RowFileFormat format) {
+        this.format = format;
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 5, 64, 300})
     void readsScatteredAndConsecutiveRows(int dimension) throws IOException {
         TestShard shard = createShard(InputKind.WHOLE_RANGE, 1501, dimension);
         RowFile file = shard.openFile(shard.bytes);
+        assertThat(RowFileWriter.estimateFileSize(shard.rows.getRowCount(), dimension))
+                .isGreaterThan(shard.bytes.length);
         assertThat(file.readRows(0, shard.rows.getIds()).getValues()).isEqualTo(shard.rows.getValues());
         for (int count : new int[] {0, 1, 30, 1000}) {
             int[] rowIndexes = new SplittableRandom(count)
@@ -59,14 +74,31 @@ class RowFileTest {
     @Test
     void detectsEveryFlippedByteAndTruncation() throws IOException {
         TestShard shard = createShard(InputKind.CLUSTERS, 60, 5);
+        int idEnd = shard.bytes.length - EMPTY_FRAME_SIZE;
+        long idStart = idEnd
+                - (format == RowFileFormat.WITH_IDS ? BlockLayout.computeSectionSize(1, shard.rows.getRowCount()) : 0);
         for (int position = 0; position < shard.bytes.length; position++) {
             byte[] flipped = shard.bytes.clone();
             flipped[position] ^= (byte) (1 << (position % Byte.SIZE));
             byte[] truncated = Arrays.copyOf(shard.bytes, position);
-            assertThatThrownBy(() -> shard.openFile(flipped).readRows(0, shard.rows.getIds()))
-                    .isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> shard.openFile(flipped).checkRows()).isInstanceOf(CorruptDataException.class);
+            if (position < idStart || position >= idEnd) {
+                assertThatThrownBy(() -> shard.openFile(flipped).readRows(0, shard.rows.getIds()))
+                        .isInstanceOf(CorruptDataException.class);
+            }
             assertThatThrownBy(() -> shard.openFile(truncated)).isInstanceOf(CorruptDataException.class);
         }
+    }
+
+    @Test
+    void readsAllRowsAlthoughEveryByteBeforeThemIsDamaged() throws IOException {
+        TestShard shard = createShard(InputKind.CLUSTERS, 60, 5);
+        ShardShape shape = ShardShape.fromSummaries(shard.summary.decodeSubtrees());
+        int frameSize =
+                format == RowFileFormat.WITH_IDS ? EMPTY_FRAME_SIZE + RowFileLayout.computeEncodedSize(shape) : 0;
+        Arrays.fill(shard.bytes, 0, format.createHeader(INSTANCE_ID).toBytes().length + frameSize, (byte) 0);
+        RowFile file = RowFile.openDamaged(new ArrayByteSource(shard.bytes), INSTANCE_ID, shape, format);
+        assertThat(file.readRows(0, shard.rows.getIds()).getValues()).isEqualTo(shard.rows.getValues());
     }
 
     @Test
@@ -80,7 +112,7 @@ class RowFileTest {
         assertThatThrownBy(() -> openedBefore.readRows(0, new long[1])).isInstanceOf(CorruptDataException.class);
     }
 
-    private static TestShard createShard(InputKind kind, int subtreeRowCount, int dimension) throws IOException {
+    private TestShard createShard(InputKind kind, int subtreeRowCount, int dimension) throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         List<Subtree> subtrees = new ArrayList<>();
         RowBlock allRows = new RowBlock(dimension, 3 * subtreeRowCount);
@@ -96,19 +128,22 @@ class RowFileTest {
             allRows.addRows(rows);
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        RowFileWriter.write(output, INSTANCE_ID, subtrees);
+        RowFileWriter.write(output, INSTANCE_ID, format, subtrees);
         return new TestShard(
-                IndexWriter.write(OutputStream.nullOutputStream(), "index", subtrees), allRows, output.toByteArray());
+                format,
+                IndexWriter.write(OutputStream.nullOutputStream(), "index", subtrees),
+                allRows,
+                output.toByteArray());
     }
 
-    private record TestShard(ShardSummary summary, RowBlock rows, byte[] bytes) {
+    private record TestShard(RowFileFormat format, ShardSummary summary, RowBlock rows, byte[] bytes) {
         RowFile openFile(byte[] content) throws IOException {
             return RowFile.open(new ArrayByteSource(content), INSTANCE_ID, summary);
         }
 
         byte[] assembleFile(int batchRowCount) throws IOException {
             ByteArrayOutputStream output = new ByteArrayOutputStream();
-            RowFileAssembler assembler = new RowFileAssembler(output, INSTANCE_ID, summary);
+            RowFileAssembler assembler = new RowFileAssembler(output, INSTANCE_ID, format, summary, rows.getIds());
             int[] rowIndexes = RowGroups.createRange(0, rows.getRowCount());
             for (int row = 0; row < rowIndexes.length; row += batchRowCount) {
                 RowBlock batch = new RowBlock(rows.getDimension(), 0);

@@ -12,6 +12,7 @@ import org.gngtree.core.gng.Splitter;
 import org.gngtree.core.gng.TreeParameters;
 import org.gngtree.core.io.ArrayByteSource;
 import org.gngtree.core.rows.RowFile;
+import org.gngtree.core.rows.RowFileFormat;
 import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.tree.Level;
 import org.gngtree.core.tree.Subtree;
@@ -86,7 +87,7 @@ public record TestIndex(Manifest manifest, List<byte[]> files, List<List<Subtree
 
     public static byte[] writeRowFile(List<Subtree> shardSubtrees) throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
-        RowFileWriter.write(file, INSTANCE_ID, shardSubtrees);
+        RowFileWriter.write(file, INSTANCE_ID, RowFileFormat.WITHOUT_IDS, shardSubtrees);
         return file.toByteArray();
     }
 

@@ -2,7 +2,7 @@ package org.gngtree.cluster.build.publish;
 
 import java.util.Objects;
 import org.gngtree.api.ExecutionPlan;
-import org.gngtree.cluster.build.workspace.BuildSizing;
+import org.gngtree.core.rows.RowFileWriter;
 
 /** Whether the builder of a shard keeps its rows. */
 public sealed interface RowFilePlan {
@@ -22,7 +22,7 @@ public sealed interface RowFilePlan {
     record OnBuilder() implements RowFilePlan {
         @Override
         public long estimateDiskBytes(long rowCount, int dimension) {
-            return BuildSizing.estimateRowBytes(rowCount, dimension);
+            return RowFileWriter.estimateFileSize(rowCount, dimension);
         }
 
         @Override

@@ -13,6 +13,7 @@ import org.gngtree.cluster.build.workspace.TaskSlots;
 import org.gngtree.cluster.build.workspace.Workspace;
 import org.gngtree.cluster.build.workspace.Workspaces;
 import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.profile.BuildRecorder;
 import org.gngtree.cluster.query.cache.VersionLoader;
@@ -124,10 +125,10 @@ public final class ShardBuilder {
                 workspace.getInput().parameters(),
                 countRows(request),
                 workspace.getInput().dimension());
-        RowFilePlan plan = RowFilePlan.fromExecutionPlan(workspace.getInput().plan());
+        Build build = node.getCatalog().requireBuild(job.key().id());
         try (TemporaryFile file = store.createTemporaryFile(expectedBytes);
                 ShardFiles files =
-                        new ShardFiles(store, plan, name, expectedBytes, buildSubtrees(workspace, request))) {
+                        new ShardFiles(store, build, name, expectedBytes, buildSubtrees(workspace, request))) {
             ShardSummary summary = recordStep(request, "Write", () -> files.writeFiles(file, node.memory()));
             Blob expectedBlob = request.expectedBlob();
             if (expectedBlob != null && !file.matchesBlob(expectedBlob)) {

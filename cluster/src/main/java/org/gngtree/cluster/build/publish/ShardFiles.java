@@ -3,6 +3,7 @@ package org.gngtree.cluster.build.publish;
 import java.util.List;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
+import org.gngtree.cluster.catalog.Build;
 import org.gngtree.cluster.runtime.MemoryBudget;
 import org.gngtree.cluster.runtime.MemoryPool;
 import org.gngtree.cluster.runtime.Scheduler;
@@ -26,13 +27,14 @@ public final class ShardFiles implements AutoCloseable {
     private final CacheFile cellFile;
 
     /** Creates those of the row file and the cell file that leave {@code indexBytes} of usable space. */
-    public ShardFiles(BlobStore store, RowFilePlan plan, String indexName, long indexBytes, List<Subtree> subtrees) {
+    public ShardFiles(BlobStore store, Build build, String indexName, long indexBytes, List<Subtree> subtrees) {
         this.indexName = indexName;
         this.subtrees = subtrees;
+        RowFilePlan plan = RowFilePlan.fromExecutionPlan(build.specification().plan());
         ShardShape shape = ShardShape.fromSubtrees(subtrees);
         rowFile = new CacheFile(
                 BlobNames.getSiblingName(indexName, BlobKind.ROWS),
-                (output, name) -> RowFileWriter.createSink(output, name, shape));
+                (output, name) -> RowFileWriter.createSink(output, name, build.resolveRowFileFormat(), subtrees));
         cellFile = new CacheFile(
                 BlobNames.getSiblingName(indexName, BlobKind.CELLS),
                 (output, name) -> CellFileWriter.createSink(output, name, shape));

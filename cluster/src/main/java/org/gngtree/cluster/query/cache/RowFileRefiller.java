@@ -19,6 +19,8 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.TemporaryFile;
 import org.gngtree.core.data.RowBlock;
 import org.gngtree.core.rows.RowFileAssembler;
+import org.gngtree.core.rows.RowFileFormat;
+import org.gngtree.core.rows.RowFileWriter;
 import org.gngtree.core.shard.ShardIndex;
 import org.gngtree.core.shard.ShardSummary;
 
@@ -92,6 +94,7 @@ public final class RowFileRefiller {
     private boolean writeRowFile(String indexName, ShardLayout shard) {
         String rowsName = BlobNames.getSiblingName(indexName, BlobKind.ROWS);
         BuildKey build = node.getCatalog().getBuildKey(BlobNames.getOwnerId(indexName));
+        RowFileFormat format = node.getCatalog().requireBuild(build.id()).resolveRowFileFormat();
         long rowBytes = (long) shard.dimension * Float.BYTES;
         int batchRowCount = Math.clamp(node.settings().transferBytes() / (rowBytes + Long.BYTES), 1, shard.ids.length);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -100,9 +103,10 @@ public final class RowFileRefiller {
                                 MemoryPool.BACKGROUND_SEARCHES,
                                 BATCH_COPY_COUNT * (rowBytes + Long.BYTES) * batchRowCount
                                         + (long) Long.BYTES * shard.ids.length);
-                TemporaryFile file = store.createTemporaryFile(rowBytes * shard.ids.length)) {
-            RowFileAssembler assembler =
-                    runStep(file, output, () -> new RowFileAssembler(output, rowsName, shard.summary));
+                TemporaryFile file =
+                        store.createTemporaryFile(RowFileWriter.estimateFileSize(shard.ids.length, shard.dimension))) {
+            RowFileAssembler assembler = runStep(
+                    file, output, () -> new RowFileAssembler(output, rowsName, format, shard.summary, shard.ids));
             for (int row = 0; row < shard.ids.length; row += batchRowCount) {
                 if (!lacksRowFile(indexName)) {
                     return false;
