@@ -17,19 +17,19 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 record RecordFile<T>(Path file, Class<T> type) {
     private static final CBORMapper MAPPER = new CBORMapper();
 
-    /** Restores a damaged file from its copy. Returns nothing if the file is missing, or both are damaged. */
+    /** Restores either of the two files from the other. Returns nothing if the file is missing, or both are damaged. */
     Optional<T> readValue() throws IOException {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
         Optional<T> value = decodeFile(file);
-        if (value.isEmpty() && Files.exists(getCopyFile())) {
-            value = decodeFile(getCopyFile());
-            if (value.isPresent()) {
-                DurableFiles.writeFile(file, Files.readAllBytes(getCopyFile()));
-            }
+        Optional<T> copiedValue = Files.exists(getCopyFile()) ? decodeFile(getCopyFile()) : Optional.empty();
+        if (value.isEmpty() && copiedValue.isPresent()) {
+            DurableFiles.writeFile(file, Files.readAllBytes(getCopyFile()));
+        } else if (value.isPresent() && copiedValue.isEmpty()) {
+            DurableFiles.writeFile(getCopyFile(), Files.readAllBytes(file));
         }
-        return value;
+        return value.or(() -> copiedValue);
     }
 
     private Optional<T> decodeFile(Path path) throws IOException {

@@ -1,0 +1,32 @@
+package org.gngtree.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordFileTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest(name = "the copy is deleted: {0}")
+    @ValueSource(booleans = {false, true})
+    void readRestoresTheCopy(boolean isDeleted) throws IOException {
+        RecordFile<LogPosition> record = new RecordFile<>(directory.resolve("position"), LogPosition.class);
+        LogPosition expected = new LogPosition(3, 7);
+        record.writeValue(expected);
+        Path copyFile = Files.write(directory.resolve("position.copy"), new byte[9]);
+        if (isDeleted) {
+            Files.delete(copyFile);
+        }
+        assertThat(record.readValue()).contains(expected);
+
+        Files.write(record.file(), new byte[9]);
+
+        assertThat(record.readValue()).contains(expected);
+    }
+}
