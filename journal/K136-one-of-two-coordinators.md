@@ -24,5 +24,5 @@ Skipping every removed name in the poll would let an old copy of the sole voter 
 no commit is lost and no such name is added in the bounds `3 2 TOLERATED 0 1 0 0 1 2 0 0 0 1` (113,369 states) and `3 3 TOLERATED 0 1 0 1 0 2 0 0 0 1` (10,104).
 
 The model assumes that a member stores the leader's removals in the poll that starts its addition. Without that, it found a trace in which the added member hears of none and the
-leader's disk is then erased, so that the removed name can be added again. In the program, that needs all polls from the leader and all its replies to be lost during the addition.
+leader's disk is then erased, so that the removed name can be added again. The program guarantees the assumption since [K198](K198-added-voter-lacks-removals.md).
 With a restart and a third membership change, the exploration did not finish in 8 minutes. Removals that are not final are not modelled.

@@ -21,7 +21,7 @@ final class MemberGenerations {
     /** The entry for the local name is the last claim that was made with this disk. */
     private volatile Map<String, NameClaim> claims;
     /** Lags {@link #claims} during a write, so that a slow disk does not delay the stamps of a leader. */
-    private Map<String, NameClaim> storedClaims;
+    private volatile Map<String, NameClaim> storedClaims;
     /** The highest claim to the local name that this process knows. */
     private NameClaim latestLocalClaim;
 
@@ -44,6 +44,18 @@ final class MemberGenerations {
 
     Map<String, NameClaim> getClaims() {
         return claims;
+    }
+
+    Map<String, NameClaim> getStoredClaims() {
+        return storedClaims;
+    }
+
+    /** Returns whether {@code peerClaims} have, or exceed, each removal that this member knows. */
+    boolean hasSharedRemovals(Map<String, NameClaim> peerClaims) {
+        return claims.entrySet().stream()
+                .filter(entry -> entry.getValue().isRemoval())
+                .noneMatch(
+                        entry -> NameClaim.getClaim(peerClaims, entry.getKey()).isBefore(entry.getValue()));
     }
 
     boolean hasClaimedName() {

@@ -185,7 +185,7 @@ final class PeerPoller {
                         generations.getIncarnation(),
                         localMember.isStarted(),
                         localMember.getState(),
-                        generations.getClaims(),
+                        generations.getStoredClaims(),
                         options.getMemberNames(),
                         writeProbe.getWriteDuration().toMillis(),
                         minTerm)

@@ -298,17 +298,7 @@ final class RatisMember implements Closeable {
                             .thenCompose(
                                     _ -> isProven ? recordRemoval(name) : CompletableFuture.completedFuture(null)));
         } else if (message.started() && Epochs.getEpoch(peerTerm) == gate.getEpoch()) {
-            // Ratis ignores a higher term in the replies of a member that it is adding, and would retry forever.
-            startMembershipChange(
-                    "Adding " + peer.getId(),
-                    () -> peerTerm > leaderTerm
-                            ? submitRequest(() -> {
-                                gate.raiseTerm(peerTerm);
-                                return CompletableFuture.completedFuture(null);
-                            })
-                            : changeVoters(voters -> Stream.concat(voters.stream(), Stream.of(peer))
-                                    .distinct()
-                                    .toList()));
+            startMembershipChange("Adding " + peer.getId(), () -> addVoter(message, leaderTerm));
         }
     }
 
@@ -347,6 +337,24 @@ final class RatisMember implements Closeable {
                 && message.sender().generation() == 0
                 && (NameClaim.getClaim(message.claims(), name).isInitial()
                         || !options.getMemberNames().contains(name));
+    }
+
+    private CompletableFuture<Void> addVoter(PeerMessage message, long leaderTerm) {
+        // Otherwise, this member's disk could remain the only one with a removal.
+        if (!generations.hasSharedRemovals(message.claims())) {
+            return CompletableFuture.failedFuture(
+                    new IOException(message.sender().name() + " has not stored all removals"));
+        }
+        // Ratis ignores a higher term in the replies of a member that it is adding, and would retry forever.
+        if (message.state().term() > leaderTerm) {
+            return submitRequest(() -> {
+                gate.raiseTerm(message.state().term());
+                return CompletableFuture.completedFuture(null);
+            });
+        }
+        RaftPeer peer = RatisSettings.createPeer(message.sender());
+        return changeVoters(voters ->
+                Stream.concat(voters.stream(), Stream.of(peer)).distinct().toList());
     }
 
     private CompletableFuture<Void> removeVoter(String name) {

@@ -63,6 +63,7 @@ final class LoopbackGroup implements Closeable {
     private final AtomicLong nextId = new AtomicLong();
     private final Map<Integer, Integer> pollRequestCounts = new ConcurrentHashMap<>();
     private volatile Duration fenceReplyDelay = Duration.ZERO;
+    private volatile BiPredicate<Integer, PeerMessage> isPollMessageDropped = (_, _) -> false;
     private IntFunction<RatisOptions.Tls> credentials = index -> null;
 
     LoopbackGroup(Path root, int memberCount) {
@@ -280,6 +281,10 @@ final class LoopbackGroup implements Closeable {
         unpolledMembers.remove(index);
     }
 
+    void dropPollMessages(BiPredicate<Integer, PeerMessage> matchesReceiverAndMessage) {
+        isPollMessageDropped = matchesReceiverAndMessage;
+    }
+
     /** Delays the reply to each poll that raises the term, as a slow disk does. */
     void setFenceReplyDelay(Duration delay) {
         fenceReplyDelay = delay;
@@ -472,13 +477,19 @@ final class LoopbackGroup implements Closeable {
                                 || unpolledMembers.contains(source)
                                 || unpolledMembers.contains(destination)
                         ? CompletableFuture.failedFuture(new IOException("no route to " + address))
-                        : entry.getValue()
-                                .log()
-                                .handlePeerMessage(routeMessage(destination, message))
-                                .thenCompose(reply -> delayReply(message, routeMessage(source, reply)));
+                        : deliverMessage(destination, message)
+                                .thenCompose(entry.getValue().log()::handlePeerMessage)
+                                .thenCompose(reply -> deliverMessage(source, reply))
+                                .thenCompose(reply -> delayReply(message, reply));
             }
         }
         return CompletableFuture.failedFuture(new IOException("connection to " + address + " refused"));
+    }
+
+    private CompletableFuture<byte[]> deliverMessage(int receiver, byte[] message) {
+        return isPollMessageDropped.test(receiver, PeerMessage.fromBytes(message, clusterId))
+                ? CompletableFuture.failedFuture(new IOException("dropped a poll message to member " + receiver))
+                : CompletableFuture.completedFuture(routeMessage(receiver, message));
     }
 
     private CompletableFuture<byte[]> delayReply(byte[] request, byte[] reply) {

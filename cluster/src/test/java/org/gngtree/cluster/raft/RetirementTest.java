@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,30 @@ class RetirementTest {
             group.startMembers(0, 1);
 
             assertStartIsRefused(group, 2);
+        }
+    }
+
+    /** Member 3 has started before the removal. Its polls then reach the leader, but it gets no poll and no reply. */
+    @Test
+    void memberIsAddedOnlyAfterItHasStoredTheRemovals() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(10);
+            BiPredicate<Integer, PeerMessage> reportsRemoval = (receiver, message) ->
+                    receiver == 3 && message.claims().values().stream().anyMatch(NameClaim::isRemoval);
+            group.dropPollMessages(reportsRemoval.or(
+                    (_, message) -> message.started() && message.sender().name().equals("coordinator-3")));
+            group.addNewerMember();
+            group.startMembers(3);
+            group.awaitOpenPort(3);
+            group.stopMembers(2);
+            removeMember(group, 2);
+
+            group.dropPollMessages(reportsRemoval);
+
+            group.awaitPolls(3, 8);
+            assertThat(group.getLog(group.awaitLeader()).listVoters()).doesNotContain("coordinator-3");
+            group.dropPollMessages((_, _) -> false);
+            group.awaitConvergence();
         }
     }
 
