@@ -24,7 +24,8 @@ A complete fix needs an explicit revocation that the catalog distributes, which 
 
 `init --replace` on a removed worker's name revokes its key alone, once each node has restarted with the new file. In one run with real processes and TLS, the old
 machine then exited and did not register. The entry must stay in `cluster.json`, and nothing enforces the step, so the bug stays open. It does not suit a
-coordinator, because a sole voter would wait for that entry.
+coordinator, because a sole voter would wait for that entry. `init --add` refuses the entry's address, like that of any listed node. The entry has a new key,
+so a machine at that address starts under its name instead; deleting the entry would undo the revocation.
 
 **Tests.** `TransportSecurityTest.refusesKeyOfReplacedNode` and `refusesReplacedKeyOnEstablishedConnection`, `refusesKeyOfRemovedWorkerAfterItsReplacementInTheConfiguration`, and `RaftPortTest.membersWithReplacedKeyElectNoLeader`.
 `TransportSecurityTest.refusesKeyOfRemovedNode` is expected to fail.
