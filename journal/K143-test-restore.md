@@ -43,3 +43,26 @@ Without TLS, a replaced worker that reaches only a leader which its file lacks i
 
 **Tests.** `RestoredCopyIT`, with raised and with unchanged generations, `PeerAdmissionTest`, whose `refusesACopyOfARetiredNodeOnItsOwnAddress` is expected to fail, `TransportSecurityTest.onlyTheConfiguredNodeEndsACallerAsReplaced`, and
 `MembershipTest.voterThatOptionsOmitGetsNoEntryUntilItHasPolled`.
+
+## Nodes keep the files of the lost commands
+
+Admission cannot exclude the copy, so the fifth fix makes its recovery reversible. `BeginEpoch` records the ids that the recovered history skips, and the imports that were open
+(`SupersededOwners`). Nodes keep the chunks, labels and manifests of those ids in place. A forced recovery of the superseded log lists them again, and its index files are rebuilt.
+This also covers [K37](K37-abandoned-forced-recovery.md) and any recovery of the wrong coordinator.
+
+Deleting a dataset must delete its bytes, but neither a file nor the recovered catalog shows which dataset a lost import appended to. So the deletion of any dataset
+that predates the recovery ends the retention. Files that the recovered history has committed are collected as before.
+
+| Rejected | Reason |
+|---|---|
+| A worker keeps whatever the first catalog of a new epoch does not list | One that was down meanwhile would keep a deleted dataset. Only this rule would cover [K178](K178-restored-first-machine.md), where both histories issue the same ids |
+| Rename the files, or move them to another directory | They would have to move back before the first report, and an interrupted move needs its own recovery |
+| Keep index files and row files too | They can be recomputed, and take about twice the size of the input per version |
+| Delete the files after some days | The loss would then need no action of the operator |
+
+**Cost.** The files use disk space until the operator deletes them, also those of an import that was open at the recovery and is aborted. They delay no drain, so erasing a drained worker loses its copies.
+One more field in catalog format 5.
+
+**What remains.** The original still stops or answers from the copy's catalog until the operator undoes the recovery. What is deleted through that catalog meanwhile is deleted on the original's workers.
+
+**Test.** `SupersededFilesTest`.

@@ -31,7 +31,7 @@ with the longest log, and its term would have to decrease.
 **Open: what no fix can cover.** Let a recovery be forced on A, and let the others then acknowledge commands and stop, or be cut off. A starts within the 15 minutes. Now let the others
 acknowledge the same commands *before* the recovery is forced on the lagging A, and then fail, which is the documented use. A and the workers have the same disks and
 get the same messages in both runs. The recovery must win in the second run, so it wins in the first. Comparing the time of the recovery with that of the workers' last
-revision would make the result depend on the clocks of different machines. The others' logs go to `raft/backup`. The manual says to erase a directory whose recovery is given up.
+revision would make the result depend on the clocks of different machines. The others' logs go to `raft/backup`, and the workers [keep their files](K143-test-restore.md#nodes-keep-the-files-of-the-lost-commands), so the recovery can be undone. The manual says to erase a directory whose recovery is given up.
 
 **Cost.** A recovery waits if the operator has not stopped the other coordinators, or starts it after 15 minutes, and must then be forced again. An abandoned member needs
 an empty directory. One small new file, and catalog format 5.

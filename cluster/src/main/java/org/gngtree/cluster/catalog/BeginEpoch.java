@@ -10,10 +10,16 @@ import org.gngtree.cluster.runtime.ReplicatedLog;
  * that clients still hold, so all of these continue in a range of their own.
  *
  * @param supersededEpochs the epochs whose loss the operator has accepted, in ascending order
+ * @param supersededOwners empty in the command; the record in the catalog accumulates them
  */
-public record BeginEpoch(long epoch, List<Long> supersededEpochs) implements Command {
+public record BeginEpoch(long epoch, List<Long> supersededEpochs, SupersededOwners supersededOwners)
+        implements Command {
     /** Keeps the row ids of 2,800 epochs below 2^48, which is the limit for sorting them. */
     private static final long ROW_IDS_PER_EPOCH = 100_000_000_000L;
+
+    public BeginEpoch(long epoch, List<Long> supersededEpochs) {
+        this(epoch, supersededEpochs, SupersededOwners.NONE);
+    }
 
     /** Returns whether {@code catalog} has applied a command of {@code epoch}. */
     public static boolean hasBegun(Catalog catalog, long epoch) {
@@ -35,12 +41,17 @@ public record BeginEpoch(long epoch, List<Long> supersededEpochs) implements Com
                 Stream.concat(supersededEpochs.stream(), inherited)
                         .distinct()
                         .sorted()
-                        .toList()));
+                        .toList(),
+                SupersededOwners.fromCatalog(base).addRecovery(base, computeNumberFloor())));
         for (Dataset dataset : base.datasets().values()) {
             editor.putDataset(
                     dataset.withInput(dataset.input().skipIds(epoch * ROW_IDS_PER_EPOCH, computeNumberFloor())));
         }
         return 0;
+    }
+
+    BeginEpoch withSupersededOwners(SupersededOwners owners) {
+        return new BeginEpoch(epoch, supersededEpochs, owners);
     }
 
     /** Returns the number above which the version numbers and file ids of this epoch lie. */

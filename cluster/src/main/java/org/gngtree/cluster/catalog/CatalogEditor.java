@@ -174,6 +174,10 @@ public final class CatalogEditor {
 
     void putImport(Import changedImport) {
         imports = imports.plus(changedImport.id(), changedImport);
+        if (epochStart != null && changedImport.state().isCommitted()) {
+            epochStart = epochStart.withSupersededOwners(
+                    epochStart.supersededOwners().removeImport(changedImport.id()));
+        }
     }
 
     void removeImport(long id) {
@@ -225,6 +229,10 @@ public final class CatalogEditor {
     }
 
     void removeDataset(Dataset dataset) {
+        // Any file of the lost commands may hold rows of a dataset that predates the recovery.
+        if (epochStart != null && base.getGeneration(dataset.name()) <= base.computeNumberFloor()) {
+            epochStart = epochStart.withSupersededOwners(SupersededOwners.NONE);
+        }
         datasets = datasets.minus(dataset.name());
         tombstones = tombstones.plus(
                 dataset.name(),

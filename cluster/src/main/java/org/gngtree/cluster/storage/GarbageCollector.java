@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
@@ -14,10 +15,13 @@ import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Import;
 import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.catalog.RowOrigin;
+import org.gngtree.cluster.catalog.SupersededOwners;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Backoff;
 import org.gngtree.cluster.runtime.Tasks;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the files of this node that the catalog no longer needs. No other code deletes a blob. Used by one thread.
@@ -26,8 +30,12 @@ import org.jspecify.annotations.Nullable;
  * nobody may know yet. It is therefore deleted only after an {@link InputCheck} that began when the deletion was due has
  * released it. A draining worker has its files checked at once as well, because the operator erases it when none is left. That
  * includes files that it keeps for an import, a build or the queries of a shard.
+ *
+ * <p>The irreplaceable files of {@link SupersededOwners} stay, but delay no drain.
  */
 final class GarbageCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+
     /** How long a file outlives its last reference. It exceeds the query timeout, so running queries keep their files. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(60);
 
@@ -40,6 +48,7 @@ final class GarbageCollector {
 
     private @Nullable RunningCheck runningCheck;
     private int unreleasedFileCount;
+    private Set<Long> loggedOwnerIds = Set.of();
 
     GarbageCollector(NodeContext node, BlobStore store) {
         this.node = node;
@@ -63,9 +72,12 @@ final class GarbageCollector {
         int unreleasedCount = 0;
         Member member = catalog.members().get(node.getName());
         boolean isDraining = member != null && member.draining();
+        Set<Long> supersededOwnerIds = new TreeSet<>();
         for (String name : store.listBlobFiles()) {
             boolean isReferenced = isReferenced(catalog, name);
-            if (isReferenced && !(isDraining && isReleasableInUse(catalog, name))) {
+            if (!isReferenced && isSuperseded(catalog, name)) {
+                supersededOwnerIds.add(BlobNames.getOwnerId(name));
+            } else if (isReferenced && !(isDraining && isReleasableInUse(catalog, name))) {
                 unreleasedCount += RowOrigin.fromFileName(catalog, name) instanceof RowOrigin.None ? 0 : 1;
             } else {
                 Garbage file = garbage.get(name);
@@ -79,6 +91,7 @@ final class GarbageCollector {
                 remaining.put(name, file);
             }
         }
+        logSupersededOwners(supersededOwnerIds);
         garbage = remaining;
         unreleasedFileCount = unreleasedCount;
         // In descending order, a row file precedes its index file.
@@ -88,6 +101,26 @@ final class GarbageCollector {
             }
         }
         startCheck(isDraining);
+    }
+
+    private static boolean isSuperseded(Catalog catalog, String name) {
+        return switch (BlobKind.fromName(name).getReplication()) {
+            case IRREPLACEABLE, BROADCAST ->
+                SupersededOwners.fromCatalog(catalog).containsId(BlobNames.getOwnerId(name));
+            case RECOMPUTABLE, LOCAL_CACHE -> false;
+        };
+    }
+
+    private void logSupersededOwners(Set<Long> ownerIds) {
+        if (!loggedOwnerIds.containsAll(ownerIds)) {
+            LOG.warn(
+                    "{} keeps the files blobs/ID-* of the imports and builds {}, which a forced recovery has dropped from"
+                            + " the catalog. A forced recovery of the superseded log restores them. Deleting any dataset that"
+                            + " predates the recovery deletes them",
+                    node.getName(),
+                    ownerIds);
+        }
+        loggedOwnerIds = ownerIds;
     }
 
     /** A chunk or label file that is still listed here must be counted until another worker has replaced this one. */
