@@ -69,7 +69,7 @@ public final class NodeServer {
      */
     public static void run(Path configurationDirectory, String nodeName, Path dataDirectory) throws IOException {
         var server = new NodeServer(configurationDirectory, nodeName);
-        try (DataDirectory directory = DataDirectory.open(dataDirectory, server.configuration.clusterId(), nodeName)) {
+        try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
             // The gRPC library of Ratis logs through java.util.logging.
             SLF4JBridgeHandler.removeHandlersForRootLogger();
             SLF4JBridgeHandler.install();
@@ -85,9 +85,20 @@ public final class NodeServer {
         if (server.node.role() != NodeRole.COORDINATOR) {
             throw new IllegalArgumentException("node %s is not a coordinator".formatted(nodeName));
         }
-        try (DataDirectory directory = DataDirectory.open(dataDirectory, server.configuration.clusterId(), nodeName)) {
+        try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
             return RatisLog.forceRecovery(server.createRatisOptions(directory, null));
         }
+    }
+
+    private DataDirectory openDataDirectory(Path path) throws IOException {
+        DataDirectory directory = DataDirectory.open(path, configuration.clusterId(), node.name());
+        try {
+            RecordedNodes.updateFile(path, node, configuration.nodes());
+        } catch (IOException exception) {
+            directory.close();
+            throw exception;
+        }
+        return directory;
     }
 
     /** Returns a future that completes, with the reason, if this node is replaced. */
