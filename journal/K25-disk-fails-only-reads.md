@@ -10,7 +10,7 @@ simulation, a worker whose reads all failed stayed a replica too.
 **Fix.** The probe reads its byte back, bypassing the page cache. If that hangs for 30 s or fails, the worker stops its heartbeats, and its files are
 recreated after the repair delay. Reporting no usable space, as for a failed write, would move only the files that something happens to read.
 
-The probe tests the device. A read that hangs for ever on one stored file, while new files are readable, is not detected.
+The probe tests the device. A read that hangs on one stored file is [K200](K200-one-file-hangs.md).
 
 **Cost.** One direct read every 5 s.
 

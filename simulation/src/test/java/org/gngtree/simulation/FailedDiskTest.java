@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
@@ -28,6 +29,7 @@ class FailedDiskTest {
 
     private final Set<String> failingMethods = new HashSet<>();
     private String failedWorker = "";
+    private Predicate<String> isFailingFile = _ -> true;
     private boolean hangsInsteadOfFailing;
     private final ScriptedCluster scripted =
             new ScriptedCluster((descriptor, settings, runtime, log) -> NodeFactory.PRODUCTION.startNode(
@@ -36,7 +38,7 @@ class FailedDiskTest {
                     new NodeRuntime(
                             runtime.scheduler(),
                             runtime.transport(),
-                            injectFailures(descriptor.name(), Disk.class, runtime.disk())),
+                            injectFailures(descriptor.name(), "", Disk.class, runtime.disk())),
                     log));
 
     @Test
@@ -82,6 +84,20 @@ class FailedDiskTest {
             hangsInsteadOfFailing = true;
             failingMethods.add("readFully");
             checkReplicaIsReplaced();
+        });
+    }
+
+    /** The probe's own file stays readable. The first scrub reads the chunk after 10 simulated minutes. */
+    @Test
+    void replacesAReplicaIfOnlyItsFileHangs() {
+        scripted.runScenario(() -> {
+            importChunk();
+            isFailingFile = scripted.findFirstChunk().name()::equals;
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            scripted.client.sleep(Duration.ofMinutes(10));
+            checkReplicaIsReplaced();
+            scripted.convergence.awaitNodes();
         });
     }
 
@@ -137,6 +153,32 @@ class FailedDiskTest {
         });
     }
 
+    /** The restart clears the resident manifest, and the local copy of its file is unreadable. */
+    @Test
+    void workerWhoseReadsHangLoadsTheManifestFromAnotherNode() {
+        scripted.runScenario(() -> {
+            SimulatedNode worker = importChunk();
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            worker.getMachine().killProcess();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            scripted.cluster.startNode(worker);
+            checkQueryIsAnswered(worker);
+        });
+    }
+
+    @Test
+    void workerWhoseFsyncHangsLoadsTheManifestOfANewVersion() {
+        scripted.runScenario(() -> {
+            SimulatedNode worker = importChunk();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("syncContents");
+            scripted.client.sleep(Duration.ofSeconds(45));
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            checkQueryIsAnswered(worker);
+        });
+    }
+
     @Test
     void deletesTemporaryFilesOnceTheDiskIsWritableAgain() {
         scripted.runScenario(() -> {
@@ -153,6 +195,13 @@ class FailedDiskTest {
             failingMethods.clear();
             scripted.convergence.awaitStorage();
         });
+    }
+
+    private void checkQueryIsAnswered(SimulatedNode receiver) {
+        scripted.client.sleep(Duration.ofMinutes(2));
+        assertThat(scripted.queries.sendQuery(receiver, scripted.queries.createFullRadiusQuery(), false, 1))
+                .isEmpty();
+        failingMethods.clear();
     }
 
     private void checkDamagedReplicaIsReplaced(List<String> methods) {
@@ -186,10 +235,12 @@ class FailedDiskTest {
         scripted.convergence.awaitStorage();
     }
 
-    private <T> T injectFailures(String nodeName, Class<T> type, T target) {
+    private <T> T injectFailures(String nodeName, String fileName, Class<T> type, T target) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    while (nodeName.equals(failedWorker) && failingMethods.contains(method.getName())) {
+                    while (nodeName.equals(failedWorker)
+                            && isFailingFile.test(fileName)
+                            && failingMethods.contains(method.getName())) {
                         if (!hangsInsteadOfFailing) {
                             throw new IOException("Input/output error");
                         }
@@ -203,10 +254,13 @@ class FailedDiskTest {
                     try {
                         Object result = method.invoke(target, arguments);
                         if (method.getReturnType() == ByteSource.class) {
-                            return injectFailures(nodeName, ByteSource.class, (ByteSource) result);
+                            return injectFailures(
+                                    nodeName, (String) arguments[0], ByteSource.class, (ByteSource) result);
                         }
                         return method.getReturnType() == Disk.WritableFile.class
-                                ? injectFailures(nodeName, Disk.WritableFile.class, (Disk.WritableFile) result)
+                                ? injectFailures(
+                                        nodeName, (String) arguments[0], Disk.WritableFile.class, (Disk.WritableFile)
+                                                result)
                                 : result;
                     } catch (InvocationTargetException error) {
                         throw error.getCause();

@@ -43,6 +43,7 @@ import org.gngtree.cluster.storage.BlobStore;
 import org.gngtree.cluster.storage.BlobTransfer;
 import org.gngtree.cluster.storage.DiskProbe;
 import org.gngtree.cluster.storage.ManifestCache;
+import org.gngtree.cluster.storage.MonitoredDisk;
 import org.gngtree.cluster.storage.ReplicaReconciler;
 import org.gngtree.cluster.verify.VersionVerifier;
 import org.jspecify.annotations.Nullable;
@@ -72,14 +73,15 @@ public final class ClusterNode {
     public ClusterNode(
             NodeDescriptor self, ClusterSettings settings, NodeRuntime runtime, @Nullable ReplicatedLog log) {
         node = NodeContext.create(self, settings, runtime);
-        store = new BlobStore(self.name(), runtime.disk(), runtime.scheduler(), settings.maxSubtreeBytes());
+        MonitoredDisk disk = new MonitoredDisk(runtime.disk());
+        store = new BlobStore(self.name(), disk, runtime.scheduler(), settings.maxSubtreeBytes());
         BlobTransfer transfer = new BlobTransfer(node, store);
         BlobReplicator replicator = new BlobReplicator(node, transfer);
         ManifestCache manifests = new ManifestCache(node, store, transfer);
         ShardRoles shardRoles = new ShardRoles(node);
-        rows = new RowServices(node, runtime.disk(), store);
+        rows = new RowServices(node, disk, store);
         ShardCache shards = new ShardCache(node, store, shardRoles, rows::createCodeFile);
-        diskProbe = new DiskProbe(node.tasks(), store);
+        diskProbe = new DiskProbe(node.tasks(), store, disk);
         reconciler = new ReplicaReconciler(node, store, transfer, manifests, diskProbe);
         catalogReader = new CatalogReader(node);
         versionLoader = new VersionLoader(node, store, manifests, shards, shardRoles);

@@ -175,7 +175,11 @@ public final class Rpc {
         byte[] requestBytes = method.requestCodec().encoder().apply(request);
         CompletableFuture<byte[]> future =
                 transport.sendRequest(address, method.purpose().trafficClass, target, requestBytes);
-        awaitReply(future, method.timeout(), isDown);
+        // A node with a hung disk sends no heartbeats, so no reply of the leader tells it that it is down.
+        awaitReply(
+                future,
+                method.timeout(),
+                () -> isDown.getAsBoolean() || (address.equals(localAddress) && isDiskHung.getAsBoolean()));
         byte[] reply;
         try {
             reply = future.join();

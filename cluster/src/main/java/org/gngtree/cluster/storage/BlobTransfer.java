@@ -76,7 +76,8 @@ public final class BlobTransfer {
             try {
                 return readVerifiedBytes(blob, node.getName());
             } catch (ApiException error) {
-                store.checkBlob(blob, Scheduler.WorkClass.DISK);
+                // Unlike a direct check, a call fails if the disk hangs.
+                requestCheck(node.getName(), blob);
             }
         }
         return trySources(blob, source -> readVerifiedBytes(blob, source));

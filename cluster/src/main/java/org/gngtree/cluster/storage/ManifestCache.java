@@ -42,6 +42,7 @@ public final class ManifestCache {
             Codec.BULK);
     private static final int PIECES_PER_TRANSFER = 4;
     private static final int MAX_CONCURRENT_LOAD_COUNT = 4;
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
     /** The most that a request counts for a manifest, so that one of any size can be loaded. */
     private static final long MAX_REQUEST_BYTES = 32 << 20;
@@ -55,6 +56,7 @@ public final class ManifestCache {
     private final ResidentManifests manifests;
     private final Memoizer<String, LoadedManifest> loads = new Memoizer<>();
     private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT, true);
+    private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT);
     private final ForwardedPieces<PieceRequest> forwardedPieces;
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
@@ -165,10 +167,24 @@ public final class ManifestCache {
     private byte[] fetchBytes(Blob blob) {
         byte[] bytes = assembleFromTree(blob).orElseGet(() -> transfer.loadBytes(withAllSources(blob)));
         if (!store.hasBlob(blob)) {
-            Tasks.tryAction("Storing " + blob.name(), () -> store.storeBytes(blob.name(), bytes));
+            storeLocalCopy(blob.name(), bytes);
         }
         forwardedPieces.removePieces(request -> request.blob().name().equals(blob.name()));
         return bytes;
+    }
+
+    /** The copy is optional, so a hung disk must not block the load. The permits bound the memory of unfinished writes. */
+    private void storeLocalCopy(String name, byte[] bytes) {
+        if (writePermits.tryAcquire()) {
+            CompletableFuture<Boolean> write = node.tasks().forkTask(() -> {
+                try {
+                    return Tasks.tryAction("Storing " + name, () -> store.storeBytes(name, bytes));
+                } finally {
+                    writePermits.release();
+                }
+            });
+            node.tasks().awaitDone(write, WRITE_TIMEOUT);
+        }
     }
 
     /** Returns empty if a piece is unavailable or corrupt. */
