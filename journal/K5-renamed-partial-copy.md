@@ -25,6 +25,9 @@ The middle row of a file that fits between two anchors is sought in the latest v
 `ReorderedCopyCheck` also refuses a file that shares three quarters of the shorter one in any order. Independent files of small integers do that too, so it first estimates the probability
 of two equal rows from the new file's own duplicates, and requires that chance explains at most half.
 
+Importing 235 independent files beside 365 held ones, for twelve kinds of data, showed two wrong refusals. Sparse files matched in 16 samples, so samples with few distinct rows now need a confirmation by 128.
+A long file of ratings contained all rows of a short one, so that probability is now estimated too.
+
 **Rejected.** A hash of the first rows in the fingerprint: it would protect only future imports, and change the keys of interrupted ones.
 
 **What remains.**

@@ -1,6 +1,7 @@
 """Data frames, masked arrays and single values on a real cluster."""
 
 from collections import deque
+from contextlib import nullcontext
 
 import numpy as np
 import pandas as pd
@@ -45,6 +46,19 @@ def test_partly_shared_names_are_refused_and_other_names_are_read_by_position(ne
     for names in (["A", "B", "C"], ["x", "y", "column_names"], None):
         new_dataset.import_rows(create_frame(names))
     assert [new_dataset.get_row(row_id).tolist() for row_id in range(4)] == [[1.5, 2.5, 3.5]] * 4
+
+
+@pytest.mark.parametrize(("names", "is_refused"), [(["b", "a", "d"], True), (["a", "b", "c"], False), (None, False)])
+def test_names_are_compared_with_those_of_a_concurrent_first_import(new_dataset, names, is_refused):
+    class ImportingLabels(list):
+        def __getitem__(self, index):
+            new_dataset.import_rows(create_frame(names))
+            return super().__getitem__(index)
+
+    with pytest.raises(ValueError, match="share only some names") if is_refused else nullcontext():
+        new_dataset.import_rows(create_frame(["a", "b", "c"]), ImportingLabels(["label"]))
+
+    assert new_dataset.get_status().row_count == (1 if is_refused else 2)
 
 
 def test_names_that_resemble_other_axes_are_refused(client, new_dataset):

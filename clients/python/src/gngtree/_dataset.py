@@ -4,6 +4,7 @@ import operator
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -95,7 +96,8 @@ class Dataset:
         # The cluster stores the names of the first import that has any, and refuses permuted ones.
         sent_names = [] if axis_order is None and column_names.are_default else list(column_names.texts)
         snapshot = self._generations.get_snapshot()
-        options = ImportOptions(file_name, sent_names, normalize, allow_rounding)
+        recheck_names = partial(self._recheck_names, column_names) if column_names.texts and not axis_names else None
+        options = ImportOptions(file_name, sent_names, normalize, allow_rounding, recheck_names)
         status = import_rows(self._caller, self._path, array, labels, options)
         self._generations.record_reply(self.name, status.generation, snapshot)
         return status
@@ -212,6 +214,17 @@ class Dataset:
         reply = self._caller.execute_request(Request("GET", f"{self._path}/rows/{row_id:d}{query_string}"))
         self._generations.record_reply(self.name, reply["generation"], snapshot)
         return np.array(reply["vector"], dtype=np.float32)
+
+    def _recheck_names(self, column_names: ColumnNames) -> int | None:
+        """Refuses names that contradict a concurrent import. Returns the last file id while no axis has a name."""
+        try:
+            last_file_id = max((file.id for file in self.list_files()), default=0)
+            axis_names = self.get_status().column_names
+        except NotFoundError:
+            return 0
+        if find_axis_order("rows", column_names, axis_names) is not None:
+            raise ValueError(f"the columns of rows, {list(column_names.texts)}, are not in the dataset's order")
+        return None if axis_names else last_file_id
 
     def _fetch_axis_order(self, name: str, column_names: ColumnNames) -> list[int] | None:
         return find_axis_order(name, column_names, self.get_status().column_names) if column_names.texts else None

@@ -1,7 +1,7 @@
 """The import of an array: open, upload chunks in parallel, commit."""
 
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event, Thread
@@ -18,7 +18,10 @@ from ._request import Request, create_write, encode_json
 from ._rounding import LargeIntegerCheck, check_rounding
 
 LabelSequence = Sequence[str] | NDArray[Any]
+NameCheck = Callable[[], int | None]
 
+# Frequent commits of other clients must not starve an import.
+_MAX_CONDITIONAL_COMMIT_COUNT = 31
 _KEEPALIVE_INTERVAL_SECONDS = 20.0
 _PARALLEL_UPLOAD_COUNT = 4
 _MAX_LABELS_BODY_BYTES = 32 << 20
@@ -34,6 +37,7 @@ class ImportOptions(NamedTuple):
     column_names: list[str]
     normalize: bool
     allow_rounding: bool
+    recheck_names: NameCheck | None
 
 
 def import_rows(
@@ -62,9 +66,7 @@ def import_rows(
     try:
         chunks = _split_into_chunks(rows, labels, session["max_chunk_row_count"], options)
         chunk_count = _upload_chunks(caller, import_path, chunks, options.file_name)
-        return parse_dataset_status(
-            caller.execute_request(create_write("POST", f"{import_path}/commit?chunk_count={chunk_count}"))
-        )
+        return _commit_import(caller, f"{import_path}/commit?chunk_count={chunk_count}", options.recheck_names)
     except BaseException:
         # If the abort fails too, the cluster discards the import once it has been idle for two minutes.
         with suppress(ApiError):
@@ -72,6 +74,25 @@ def import_rows(
         raise
     finally:
         finished.set()
+
+
+def _commit_import(caller: FailoverCaller, path: str, recheck_names: NameCheck | None) -> DatasetStatus:
+    """Commits on the condition that no file was added since `recheck_names` ran, until the dataset has names."""
+    last_file_id: int | None = 0
+    for _ in range(_MAX_CONDITIONAL_COMMIT_COUNT):
+        if recheck_names is None or last_file_id is None:
+            break
+        try:
+            request = create_write("POST", f"{path}&last_file_id={last_file_id}")
+            return parse_dataset_status(caller.execute_request(request))
+        except ApiError as error:
+            if "last_file_id" not in str(error):
+                raise
+            last_file_id = recheck_names()
+            # A cluster before release 0.4.0 refuses the parameter as invalid.
+            if error.code != "conflict":
+                break
+    return parse_dataset_status(caller.execute_request(create_write("POST", path)))
 
 
 def _send_keepalives(caller: FailoverCaller, begin_request: Request, finished: Event) -> None:

@@ -35,8 +35,15 @@ public interface ClusterApi {
     /** {@code GET /v1/imports}: returns the open imports as {@code {"imports": [...]}} in id order. */
     List<OpenImport> listImports();
 
-    /** {@code POST /v1/imports/{id}/commit?chunk_count=N}: appends all chunks atomically, in index order. */
-    DatasetStatus commitImport(long importId, int chunkCount);
+    /**
+     * {@code POST /v1/imports/{id}/commit?chunk_count=N[&last_file_id=F]}: appends all chunks atomically, in index order.
+     * If a file with an id above {@code lastFileId} can conflict with them, it is refused and the import stays open.
+     */
+    DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId);
+
+    default DatasetStatus commitImport(long importId, int chunkCount) {
+        return commitImport(importId, chunkCount, null);
+    }
 
     /** {@code POST /v1/imports/{id}/acknowledge}: records that the client has reported the commit to its user. */
     void acknowledgeImport(long importId);

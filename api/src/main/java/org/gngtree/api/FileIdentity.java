@@ -16,4 +16,12 @@ public record FileIdentity(
     /** The hexadecimal checksums of one chunk. */
     public record ChunkChecksums(
             int rowCount, String rowChecksum, @Nullable String labelChecksum) {}
+
+    /** Omits the read options from a fingerprint of the command. Returns any other {@code fingerprint} unchanged. */
+    public static String getContentPrefix(String fingerprint) {
+        int end = fingerprint.lastIndexOf(':') + 1;
+        return fingerprint.startsWith(CONTENT_FINGERPRINT_PREFIX) && end > CONTENT_FINGERPRINT_PREFIX.length()
+                ? fingerprint.substring(0, end)
+                : fingerprint;
+    }
 }

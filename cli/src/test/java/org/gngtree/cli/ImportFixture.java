@@ -72,13 +72,18 @@ abstract class ImportFixture {
         for (Path path : paths) {
             inputs.add(LocalFile.describeFile(path));
         }
+        return Objects.requireNonNull(importInputs(inputs, false).importId());
+    }
+
+    FileImport.Result importInputs(List<InputFile> inputs, boolean skipsImported) throws IOException {
         Console console =
                 new Console(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()), false);
         try (GngTreeClient client = createClient()) {
-            return Objects.requireNonNull(new FileImport(
-                            client, console, new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, false, false))
-                    .importFiles(inputs)
-                    .importId());
+            return new FileImport(
+                            client,
+                            console,
+                            new FileImport.Settings(dataset, ReadOptions.DEFAULT, null, skipsImported, false))
+                    .importFiles(inputs);
         }
     }
 

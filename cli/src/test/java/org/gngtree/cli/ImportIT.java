@@ -150,6 +150,9 @@ class ImportIT {
         runApiCommand(joinArguments(command, whole, half)).assertFailure(whole + ": ", "599 rows as " + half);
 
         Files.writeString(half, Files.readString(half).replace("598.5,", "598.75,"));
+        runApiCommand(joinArguments(command, half, whole)).assertFailure("another version of " + half);
+
+        Files.writeString(half, Files.readString(half).replaceAll("(\\d\\d)\\.5,", "$1.75,"));
         assertThat(importRows(dataset, half, whole, "--skip-imported")).isEqualTo(1600);
     }
 

@@ -36,6 +36,43 @@ class OverlappingFileIT extends ImportFixture {
         importNewFiles().assertFailure("2.csv", "--id 1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 600, true", "101, 600, false", "0, 600, false", "110, 600, true"})
+    void twoVersionsInOneCommandAreRefused(int firstRow, int endRow, boolean isReversed) throws IOException {
+        writeFile("1.csv", formatRows(100, 600));
+        List<String> lines = formatRows(firstRow, endRow).lines().toList();
+        writeFile("2.csv", String.join("\n", isReversed ? lines.reversed() : lines));
+
+        importNewFiles().assertFailure("1.csv", "2.csv", "another version");
+    }
+
+    /** The long file repeats so many of its rows that it contains most possible ones. */
+    @Test
+    void longFileThatContainsAShortOneByChanceIsAppended() throws IOException {
+        writeFile("1.csv", formatRows(0, 16));
+        assertRowCount(importNewFiles(), 16);
+        List<String> lines = new ArrayList<>(
+                (formatRows(0, 1000) + formatRows(400, 1000)).lines().toList());
+        Collections.shuffle(lines, new Random(1));
+        writeFile("2.csv", String.join("\n", lines));
+
+        assertRowCount(importNewFiles(), 1616);
+    }
+
+    @Test
+    void sparseFilesWithEqualSamplesAreAppended() throws IOException {
+        for (int day = 1; day <= 2; day++) {
+            StringBuilder rows = new StringBuilder();
+            for (int row = 0; row < 300; row++) {
+                int value = row % 16 == 0 && row < 64 ? row : row % 4 == day ? 1 : 0;
+                rows.append(formatRows(value, value + 1));
+            }
+            writeFile(day + ".csv", rows.toString());
+
+            assertRowCount(importNewFiles(), 300L * day);
+        }
+    }
+
     /** The held file has nearly every possible row, and the new files repeat few or none of their own. */
     @Test
     void independentFilesWhoseRowsOccurInALargeFileAreAppended() throws IOException {

@@ -136,8 +136,9 @@ public final class GngTreeClient implements ClusterApi, AutoCloseable {
     }
 
     @Override
-    public DatasetStatus commitImport(long importId, int chunkCount) {
-        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount;
+    public DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId) {
+        String path = "/v1/imports/" + importId + "/commit?chunk_count=" + chunkCount
+                + (lastFileId == null ? "" : "&last_file_id=" + lastFileId);
         return datasets.fetchStatus(ApiCall.create("POST", path).withIdempotencyKey(null));
     }
 

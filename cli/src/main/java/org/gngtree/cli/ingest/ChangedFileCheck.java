@@ -57,7 +57,7 @@ final class ChangedFileCheck {
     private void addFile(FileIdentity file) {
         String fingerprint = file.fingerprint();
         if (fingerprint != null) {
-            filesByContent.put(FileFingerprints.getContentPrefix(fingerprint), file);
+            filesByContent.put(FileIdentity.getContentPrefix(fingerprint), file);
         }
         filesByFirstChunkRowCount
                 .computeIfAbsent((long) file.chunks().getFirst().rowCount(), _ -> new ArrayList<>())

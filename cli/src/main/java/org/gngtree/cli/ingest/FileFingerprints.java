@@ -58,10 +58,6 @@ final class FileFingerprints {
         return FileIdentity.CONTENT_FINGERPRINT_PREFIX + Objects.requireNonNull(digests.get(input)) + ":";
     }
 
-    static String getContentPrefix(String fingerprint) {
-        return fingerprint.substring(0, fingerprint.lastIndexOf(':') + 1);
-    }
-
     private static List<byte[]> digestSegments(List<InputFile> inputs, List<ContentDigest.Segment> segments) {
         return segments.stream()
                 .gather(Gatherers.<ContentDigest.Segment, byte[]>mapConcurrent(THREAD_COUNT, segment -> {

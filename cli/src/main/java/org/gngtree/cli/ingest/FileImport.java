@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.DatasetStatus;
@@ -21,6 +23,7 @@ import org.gngtree.api.ImportedFile;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.formats.ColumnOrder;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.VectorFile;
@@ -84,13 +87,24 @@ public final class FileImport {
     /** Appends all of {@code inputs} that are not skipped, or none. */
     public Result importFiles(List<InputFile> inputs) throws IOException {
         Optional<DatasetStatus> existing = findDataset();
-        Result result = selectAndAppendFiles(inputs, existing);
+        long lastFileId = 0;
+        if (existing.isPresent()) {
+            lastFileId = client.listFiles(settings.dataset()).stream()
+                    .mapToLong(ImportedFile::id)
+                    .max()
+                    .orElse(0);
+            // The status must not be older than lastFileId.
+            existing = findDataset();
+        }
+        Result result;
+        try (NewRows newRows = new NewRows()) {
+            result = selectAndAppendFiles(inputs, existing, lastFileId, newRows);
+        }
+        boolean hadUnnamedRows = existing.filter(dataset ->
+                        dataset.rowCount() > 0 && dataset.columnNames().isEmpty())
+                .isPresent();
         List<String> names = result.status().columnNames();
-        if (!names.isEmpty()
-                && settings.readOptions().vectorColumns().isEmpty()
-                && existing.filter(dataset ->
-                                dataset.rowCount() > 0 && dataset.columnNames().isEmpty())
-                        .isPresent()) {
+        if (!names.isEmpty() && settings.readOptions().vectorColumns().isEmpty() && hadUnnamedRows) {
             console.printMessage(
                     "dataset %s had rows without column names, which are matched by position to its new axes %s"
                             .formatted(settings.dataset(), String.join(", ", names)));
@@ -98,7 +112,11 @@ public final class FileImport {
         return result;
     }
 
-    private Result selectAndAppendFiles(List<InputFile> inputs, Optional<DatasetStatus> existing) throws IOException {
+    private Result selectAndAppendFiles(
+            List<InputFile> inputs, Optional<DatasetStatus> existing, long lastFileId, NewRows newRows)
+            throws IOException {
+        Function<VectorFiles, CommitCheck.Validator> validatorFactory =
+                files -> added -> checkAddedFiles(added, files, existing, newRows);
         ReadOptions options = settings.readOptions()
                 .withColumnOrder(existing.map(DatasetStatus::columnNames).orElse(List.of()));
         if (!settings.skipsImported()) {
@@ -110,7 +128,10 @@ public final class FileImport {
                 files = VectorFiles.inspectFiles(inputs, reordered.get());
             }
             return appendFiles(
-                    concatenateFiles(inputs, files, existing), new FileFingerprints(client, settings, inputs));
+                    concatenateFiles(inputs, files, existing),
+                    new FileFingerprints(client, settings, inputs),
+                    lastFileId,
+                    validatorFactory);
         }
         FileFingerprints fingerprints = new FileFingerprints(client, settings, inputs);
         List<FileIdentity> identities = listIdentities(existing);
@@ -131,8 +152,8 @@ public final class FileImport {
             result = new Result(existing.get(), null);
         } else {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
-            checkNewFiles(files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing);
-            result = appendFiles(files, fingerprints);
+            checkNewFiles(files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing, newRows);
+            result = appendFiles(files, fingerprints, lastFileId, validatorFactory);
         }
         selection.getMessages().forEach(console::printMessage);
         return result;
@@ -142,39 +163,82 @@ public final class FileImport {
             List<VectorFile> files,
             ChangedFileCheck changeCheck,
             KnownFiles knownFiles,
-            Optional<DatasetStatus> existing)
+            Optional<DatasetStatus> existing,
+            NewRows newRows)
             throws IOException {
-        StoredRows storedRows = new StoredRows(
-                client,
-                settings.dataset(),
-                existing.isPresent() ? client.listFiles(settings.dataset()) : List.of(),
-                files.stream().mapToLong(this::countSearchableRows).min().orElseThrow(),
-                existing.isPresent() && !existing.get().versions().isEmpty());
-        StoredRowCheck storedRowCheck = new StoredRowCheck(storedRows);
         PartialCopyCheck copyCheck = new PartialCopyCheck();
         for (VectorFile file : files) {
             changeCheck.checkIdentity(file);
             changeCheck.checkColumnOrder(file, knownFiles);
             RowRange firstRows;
             try (VectorFile.RowCursor cursor = file.openCursor()) {
-                firstRows = RowRange.readRows(
-                        cursor,
-                        0,
-                        Math.max(changeCheck.countComparedRows(file), StoredRowCheck.countSearchedRows(file)),
-                        file.dimension());
+                firstRows = RowRange.readRows(cursor, 0, changeCheck.countComparedRows(file), file.dimension());
             }
             changeCheck.checkFirstRows(file, firstRows);
-            storedRowCheck.checkFile(file, firstRows, countSearchableRows(file));
             copyCheck.addFile(file, firstRows);
         }
+        List<ImportedFile> heldFiles = existing.isPresent() ? client.listFiles(settings.dataset()) : List.of();
+        Set<Long> heldRowCounts = heldFiles.stream()
+                .filter(held -> !held.removed())
+                .map(ImportedFile::rowCount)
+                .collect(Collectors.toSet());
+        // With --on-workers, the command itself reads one chunk of a file, unless the file can be a sorted copy.
+        ToLongFunction<VectorFile> rowCounter =
+                file -> settings.readsOnWorkers() && !heldRowCounts.contains(file.rowCount())
+                        ? Math.min(file.rowCount(), ImportSession.MAX_CHUNK_BYTES / Float.BYTES / file.dimension())
+                        : file.rowCount();
+        newRows.addFiles(files, rowCounter, false);
+        if (existing.isPresent()) {
+            StoredRows.checkFiles(client, existing.get(), heldFiles, newRows);
+        }
         copyCheck.checkFiles();
+        if (files.size() > 1 && settings.readOptions().labelColumn() == null) {
+            new CommandRows(newRows).checkFiles();
+        } else if (files.size() > 1) {
+            try (NewRows labelledRows = new NewRows()) {
+                labelledRows.addFiles(files, rowCounter, true);
+                new CommandRows(labelledRows).checkFiles();
+            }
+        }
     }
 
-    /** With {@code --on-workers}, the command itself reads one chunk of a file. */
-    private long countSearchableRows(VectorFile file) {
-        return settings.readsOnWorkers()
-                ? Math.min(file.rowCount(), ImportSession.MAX_CHUNK_BYTES / Float.BYTES / file.dimension())
-                : file.rowCount();
+    /** Repeats the checks of {@code files} against {@code existing} for files that were committed since. */
+    private void checkAddedFiles(
+            List<ImportedFile> addedFiles, VectorFiles files, Optional<DatasetStatus> existing, NewRows newRows)
+            throws IOException {
+        DatasetStatus current = client.getDataset(settings.dataset());
+        boolean hadNames =
+                existing.filter(dataset -> !dataset.columnNames().isEmpty()).isPresent();
+        if (!hadNames
+                && settings.readOptions().vectorColumns().isEmpty()
+                && (ColumnOrder.compareNames(files.getColumnNames(), current.columnNames()) == ColumnOrder.OVERLAPPING
+                        || (existing.isEmpty()
+                                && findUnrecordedOrder(files.getFiles(), Optional.of(current), Map.of())
+                                        .isPresent()))) {
+            throw new IOException(
+                    files.getFiles().getFirst().input().getLocation()
+                            + ": another import has meanwhile given dataset " + settings.dataset()
+                            + " other columns or another column order; list the columns in the dataset's order with --vector-column");
+        }
+        if (!settings.skipsImported()) {
+            return;
+        }
+        Set<Long> addedIds = addedFiles.stream().map(ImportedFile::id).collect(Collectors.toSet());
+        KnownFiles knownFiles = new KnownFiles(
+                listIdentities(Optional.of(current)).stream()
+                        .filter(held -> addedIds.contains(held.id()))
+                        .toList(),
+                new FileFingerprints(client, settings, List.of()));
+        for (VectorFile file : files.getFiles()) {
+            Optional<FileIdentity> copy = knownFiles.findByRows(file);
+            if (copy.isPresent()) {
+                throw new IOException(
+                        "%s: another import has meanwhile added %s, which has the same rows; repeat the import"
+                                .formatted(
+                                        file.input().getLocation(), copy.get().name()));
+            }
+        }
+        StoredRows.checkFiles(client, current, addedFiles, newRows);
     }
 
     private static void checkFileCount(int fileCount) {
@@ -303,7 +367,12 @@ public final class FileImport {
                         Boolean.TRUE.equals(settings.readOptions().normalizes()));
     }
 
-    private Result appendFiles(VectorFiles files, FileFingerprints fileFingerprints) throws IOException {
+    private Result appendFiles(
+            VectorFiles files,
+            FileFingerprints fileFingerprints,
+            long lastFileId,
+            Function<VectorFiles, CommitCheck.Validator> validatorFactory)
+            throws IOException {
         files.listOmissionMessages().forEach(console::printMessage);
         // A link may have another target later or on another machine, so the dataset records targets and the key has
         // none.
@@ -315,28 +384,26 @@ public final class FileImport {
         for (int attempt = 0; ; attempt++) {
             String key = keyPrefix + "-" + attempt;
             Supplier<ImportSession> readSession = () -> beginImport(request, key);
-            ImportSession session = readSession.get();
-            InterruptedImports interrupted = new InterruptedImports(
-                    session.unacknowledgedImports(),
-                    files.getFiles().stream().map(VectorFile::input).toList(),
-                    fileFingerprints);
-            for (int pollCount = 0;
-                    pollCount < ACKNOWLEDGEMENT_POLL_COUNT
-                            && interrupted.findRepeatedImport().isEmpty()
-                            && interrupted.findRefusal().isPresent();
-                    pollCount++) {
-                LockSupport.parkNanos(ACKNOWLEDGEMENT_POLL_INTERVAL.toNanos());
-                session = readSession.get();
-                interrupted = interrupted.retainImports(session.unacknowledgedImports());
-            }
+            ImportSession opened = readSession.get();
+            InterruptedImports interrupted = awaitAcknowledgements(opened, readSession, files, fileFingerprints);
+            ImportSession session = opened.unacknowledgedImports().isEmpty() ? opened : readSession.get();
             if (session.open()) {
                 Optional<Result> repetition = findRepetition(session, interrupted);
                 if (repetition.isPresent()) {
                     return repetition.get();
                 }
+                CommitCheck commitCheck = new CommitCheck(client, settings.dataset(), lastFileId, added -> {
+                    validatorFactory.apply(files).checkAddedFiles(added);
+                    Optional<IOException> refusal = awaitAcknowledgements(
+                                    readSession.get(), readSession, files, fileFingerprints)
+                            .findRefusal();
+                    if (refusal.isPresent()) {
+                        throw refusal.get();
+                    }
+                });
                 Function<ImportSession, ChunkTransfer> transferFactory = current -> new ChunkTransfer(
                         client, console, current, files.getFiles(), List.copyOf(fingerprints.keySet()));
-                return new Result(completeImport(session, transferFactory, readSession), session.id());
+                return new Result(completeImport(session, transferFactory, readSession, commitCheck), session.id());
             }
             if (session.unacknowledged()) {
                 Optional<DatasetStatus> existing = findDataset();
@@ -354,6 +421,27 @@ public final class FileImport {
                 client.acknowledgeImport(session.id());
             }
         }
+    }
+
+    /** Waits while the unacknowledged imports of {@code session} would refuse the command, and returns those that remain. */
+    private static InterruptedImports awaitAcknowledgements(
+            ImportSession session,
+            Supplier<ImportSession> readSession,
+            VectorFiles files,
+            FileFingerprints fingerprints) {
+        InterruptedImports interrupted = new InterruptedImports(
+                session.unacknowledgedImports(),
+                files.getFiles().stream().map(VectorFile::input).toList(),
+                fingerprints);
+        for (int pollCount = 0;
+                pollCount < ACKNOWLEDGEMENT_POLL_COUNT
+                        && interrupted.findRepeatedImport().isEmpty()
+                        && interrupted.findRefusal().isPresent();
+                pollCount++) {
+            LockSupport.parkNanos(ACKNOWLEDGEMENT_POLL_INTERVAL.toNanos());
+            interrupted = interrupted.retainImports(readSession.get().unacknowledgedImports());
+        }
+        return interrupted;
     }
 
     private ImportSession beginImport(ImportRequest request, String key) {
@@ -398,11 +486,12 @@ public final class FileImport {
     private DatasetStatus completeImport(
             ImportSession session,
             Function<ImportSession, ChunkTransfer> transferFactory,
-            Supplier<ImportSession> readSession)
+            Supplier<ImportSession> readSession,
+            CommitCheck commitCheck)
             throws IOException {
         try {
             try {
-                return transferAndCommit(session, transferFactory.apply(session), readSession);
+                return transferAndCommit(session, transferFactory.apply(session), readSession, commitCheck);
             } catch (ApiException failure) {
                 if (failure.getCode() != ErrorCode.CONFLICT) {
                     throw failure;
@@ -414,7 +503,7 @@ public final class FileImport {
                 }
                 // The commit has dropped the chunks that were lost.
                 console.printMessage(String.valueOf(failure.getMessage()));
-                return transferAndCommit(current, transfer, readSession);
+                return transferAndCommit(current, transfer, readSession, commitCheck);
             }
         } catch (InvalidVectorFileException | ApiException failure) {
             if (!(failure instanceof ApiException refusal) || FINAL_ERROR_CODES.contains(refusal.getCode())) {
@@ -429,7 +518,8 @@ public final class FileImport {
     }
 
     private DatasetStatus transferAndCommit(
-            ImportSession session, ChunkTransfer transfer, Supplier<ImportSession> readSession) throws IOException {
+            ImportSession session, ChunkTransfer transfer, Supplier<ImportSession> readSession, CommitCheck commitCheck)
+            throws IOException {
         if (!session.storedChunkIndexes().isEmpty()) {
             console.printMessage("resuming import %d, which has %d of %d chunks"
                     .formatted(session.id(), session.storedChunkIndexes().size(), transfer.getChunkCount()));
@@ -439,7 +529,7 @@ public final class FileImport {
         } else {
             transfer.uploadChunks(settings.readOptions().labelColumn() != null);
         }
-        return client.commitImport(session.id(), transfer.getChunkCount());
+        return commitCheck.commitImport(session.id(), transfer.getChunkCount());
     }
 
     private Optional<DatasetStatus> findDataset() {

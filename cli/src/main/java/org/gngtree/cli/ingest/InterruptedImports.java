@@ -8,9 +8,11 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportSession.UnacknowledgedImport;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.InputLocations;
 
 /**
  * Compares a command with committed imports that have another idempotency key and were never acknowledged. An earlier
@@ -80,13 +82,15 @@ final class InterruptedImports {
 
     /**
      * Returns an input that can be a present file of {@code earlier}. A recorded path that does not exist here may have been
-     * renamed, or be on another mount point. One that exists is another file, which a concurrent command may be importing.
+     * renamed, or be on another mount point or kind of storage. One that exists is another file, which a concurrent command may be importing.
      */
     private Optional<InputFile> findSharedInput(UnacknowledgedImport earlier) {
         List<ImportedFile> presentFiles =
                 earlier.files().stream().filter(file -> !file.removed()).toList();
         List<ImportedFile> movedFiles = presentFiles.stream()
-                .filter(file -> FileNames.isMissing(file.name()))
+                .filter(file -> FileNames.isMissing(file.name())
+                        || InputLocations.isS3Location(inputs.getFirst().getLocation())
+                                != InputLocations.isS3Location(file.name()))
                 .toList();
         boolean ignoresNames = hasSameContents(earlier);
         return findInput(presentFiles, UnaryOperator.identity())
@@ -100,7 +104,8 @@ final class InterruptedImports {
             String fingerprint = file.fingerprint();
             if (fingerprint != null) {
                 Stream.of(file.name(), FileNames.resolveLinks(file.name()))
-                        .forEach(name -> contents.add(new NamedContents(selectPart.apply(name), fingerprint)));
+                        .forEach(name -> contents.add(
+                                new NamedContents(selectPart.apply(name), FileIdentity.getContentPrefix(fingerprint))));
             }
         }
         // Earlier releases recorded link/../a.csv as a.csv.
@@ -109,7 +114,7 @@ final class InterruptedImports {
                                 input.getAbsoluteLocation(),
                                 input.getRealLocation(),
                                 FileNames.normalizePath(input.getLocation()))
-                        .map(name -> new NamedContents(selectPart.apply(name), fingerprints.getFingerprint(input)))
+                        .map(name -> new NamedContents(selectPart.apply(name), fingerprints.getContentPrefix(input)))
                         .anyMatch(contents::contains))
                 .findFirst();
     }

@@ -30,7 +30,7 @@ final class KnownFiles {
         for (FileIdentity file : files) {
             String fingerprint = file.fingerprint();
             if (fingerprint != null && file.removed()) {
-                removedByContent.put(FileFingerprints.getContentPrefix(fingerprint), file);
+                removedByContent.put(FileIdentity.getContentPrefix(fingerprint), file);
             } else if (fingerprint != null) {
                 presentByFingerprint
                         .computeIfAbsent(fingerprint, _ -> new ArrayList<>())

@@ -1,7 +1,6 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,7 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.gngtree.api.ImportedFile;
-import org.gngtree.cli.ingest.StoredRows.Anchor;
+import org.gngtree.cli.ingest.AnchoredRows.Anchor;
 import org.gngtree.formats.VectorFile;
 
 /** Refuses a new file that shares most of its rows with a held file, in any order. See journal/K5-renamed-partial-copy.md. */
@@ -20,7 +19,7 @@ final class ReorderedCopyCheck {
     private static final int FIRST_SAMPLE_COUNT = 16;
 
     /** Among thousands of pairs of files with few distinct rows, one has {@link #FIRST_SAMPLE_COUNT} equal samples by chance. */
-    private static final int CONFIRMING_SAMPLE_COUNT = 128;
+    static final int CONFIRMING_SAMPLE_COUNT = 128;
 
     /** The probability that two rows are equal is estimated from so many rows at the start of the new file. */
     private static final int MAX_ESTIMATION_ROW_COUNT = 1 << 16;
@@ -28,41 +27,55 @@ final class ReorderedCopyCheck {
     /** Is added to the number of duplicate rows, which can be below its expected value by chance. */
     private static final int DUPLICATE_COUNT_MARGIN = 8;
 
-    private final StoredRows storedRows;
+    /** A row that more anchors have is common to unrelated files, and no sign of a partial copy. */
+    private static final int MAX_EQUAL_ANCHOR_COUNT = 2;
+
+    /** Bounds the estimated probability that a much longer file contains all rows of an independent one. */
+    private static final double MAX_CHANCE_PROBABILITY = 1e-8;
+
+    private final AnchoredRows storedRows;
     private final VectorFile file;
+    private final NewRows.HashedFile hashed;
     private final Set<Long> foundHashes;
 
-    /** {@code foundHashes} are those of the anchors that occur in {@code file}. */
-    ReorderedCopyCheck(StoredRows storedRows, VectorFile file, Set<Long> foundHashes) {
+    /** {@code foundHashes} are those of the anchors that occur in {@code hashed}. */
+    ReorderedCopyCheck(AnchoredRows storedRows, NewRows.HashedFile hashed, Set<Long> foundHashes) {
         this.storedRows = storedRows;
-        this.file = file;
+        this.file = hashed.file();
+        this.hashed = hashed;
         this.foundHashes = foundHashes;
     }
 
     void checkFile() throws IOException {
-        // Unrelated files share reference rows at their ends.
-        Map<ImportedFile, Long> anchorCounts = foundHashes.stream()
-                .flatMap(hash -> storedRows.getAnchors(hash).stream()
-                        .filter(anchor ->
-                                anchor.row() > 0 && anchor.row() < anchor.file().rowCount() - 1)
-                        .map(Anchor::file)
-                        .distinct())
-                .collect(Collectors.groupingBy(known -> known, LinkedHashMap::new, Collectors.counting()));
+        Map<ImportedFile, Long> anchorCounts = countAnchors(Integer.MAX_VALUE);
         if (anchorCounts.isEmpty()) {
             return;
         }
         long rowCount = Math.min(file.rowCount(), MAX_ESTIMATION_ROW_COUNT);
         Set<Long> distinctHashes = new HashSet<>();
-        RowHashes.scanFile(file, rowCount, (hashes, _) -> Arrays.stream(hashes).forEach(distinctHashes::add));
+        hashed.streamHashes().limit(rowCount).forEach(distinctHashes::add);
         long duplicateCount = rowCount - distinctHashes.size();
         double collisionProbability = 2.0 * (duplicateCount + DUPLICATE_COUNT_MARGIN) / rowCount / rowCount;
         checkCompleteCopies(anchorCounts.keySet().stream()
                 .filter(known -> canBeCompleteCopy(known, duplicateCount))
                 .toList());
-        checkPartialCopies(anchorCounts.entrySet().stream()
+        checkPartialCopies(countAnchors(MAX_EQUAL_ANCHOR_COUNT).entrySet().stream()
                 .filter(entry -> canBePartialCopy(entry.getKey(), entry.getValue(), collisionProbability))
                 .map(Map.Entry::getKey)
                 .toList());
+    }
+
+    /** Counts the anchors that occur in the new file, except first and last rows, which can be reference rows. */
+    private Map<ImportedFile, Long> countAnchors(int maxEqualAnchorCount) {
+        return foundHashes.stream()
+                .map(storedRows::getAnchors)
+                .filter(anchors -> anchors.size() <= maxEqualAnchorCount)
+                .flatMap(anchors -> anchors.stream()
+                        .filter(anchor ->
+                                anchor.row() > 0 && anchor.row() < anchor.file().rowCount() - 1)
+                        .map(Anchor::file)
+                        .distinct())
+                .collect(Collectors.groupingBy(known -> known, LinkedHashMap::new, Collectors.counting()));
     }
 
     /** A longer file contains a short one by chance if few rows are possible. Then rows also repeat elsewhere. */
@@ -70,10 +83,17 @@ final class ReorderedCopyCheck {
         if (known.rowCount() < StoredRowCheck.MIN_MATCH_COUNT || known.rowCount() > file.rowCount()) {
             return false;
         }
+        double estimationRowCount = (double) Math.min(file.rowCount(), MAX_ESTIMATION_ROW_COUNT);
+        double rowProbability = -Math.expm1(
+                -2.0 * duplicateCount * file.rowCount() / estimationRowCount / (estimationRowCount - duplicateCount));
+        if (known.rowCount() < Math.min(file.rowCount() / 2, CONFIRMING_SAMPLE_COUNT)
+                && Math.pow(rowProbability, (double) known.rowCount()) > MAX_CHANCE_PROBABILITY) {
+            return false;
+        }
         boolean needsUniqueRows = known.rowCount() < Math.min(FIRST_SAMPLE_COUNT, file.rowCount());
         return storedRows
                 .listAnchors(known)
-                .map(anchor -> storedRows.hashRow(known, anchor.row()).whole())
+                .map(anchor -> storedRows.hashRow(known, anchor.row()))
                 .allMatch(hash -> foundHashes.contains(hash)
                         && (!needsUniqueRows
                                 || (duplicateCount == 0
@@ -127,7 +147,7 @@ final class ReorderedCopyCheck {
         });
     }
 
-    /** Reads the new file once. {@code condition} receives how often each distinct sample of a candidate occurs in it. */
+    /** {@code condition} receives how often each distinct sample of a candidate occurs in it. */
     private List<ImportedFile> filterBySamples(
             List<ImportedFile> candidates,
             ToLongFunction<ImportedFile> countSamples,
@@ -141,11 +161,7 @@ final class ReorderedCopyCheck {
             samples.forEach(hash -> counts.put(hash, 0));
         }
         if (!counts.isEmpty()) {
-            RowHashes.scanFile(
-                    file,
-                    file.rowCount(),
-                    (hashes, _) -> Arrays.stream(hashes)
-                            .forEach(hash -> counts.computeIfPresent(hash, (_, count) -> count + 1)));
+            hashed.streamHashes().forEach(hash -> counts.computeIfPresent(hash, (_, count) -> count + 1));
         }
         return samplesByFile.entrySet().stream()
                 .filter(entry -> condition.test(

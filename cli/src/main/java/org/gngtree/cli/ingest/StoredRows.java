@@ -4,97 +4,111 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.formats.VectorFile;
 
-/** Fetches and caches the hashes of rows in the present files of a dataset. See journal/K5-renamed-partial-copy.md. */
-final class StoredRows {
+/** Compares new files with the rows of a dataset's present files, whose hashes it fetches and caches. */
+final class StoredRows extends AnchoredRows {
     private static final int THREAD_COUNT = 16;
-
-    /** A copy with the length of the shortest new file contains this many anchors, within {@link #MAX_INTERVAL_COUNT}. */
-    private static final int ANCHORS_PER_COPY = 8;
-
-    /** Bounds the requests for the anchors of all files, apart from {@link #MIN_FILE_INTERVAL_COUNT}. */
-    private static final int MAX_INTERVAL_COUNT = 4096;
-
-    private static final int MIN_FILE_INTERVAL_COUNT = 2;
     private static final int MAX_INDEX_HIT_COUNT = 16;
 
     private final ClusterApi client;
     private final String dataset;
-    private final List<ImportedFile> presentFiles;
-    private final long anchorSpacing;
     private final Map<Long, RowHashes> storedHashesById = new ConcurrentHashMap<>();
-    private final Map<Long, List<Anchor>> anchorsByHash;
+    private final List<ImportedFile> presentFiles;
     private boolean hasIndex;
 
-    /** A row of a held file, by which a new file is aligned with it. */
-    record Anchor(ImportedFile file, long row) {}
-
-    /** Reads the anchors of the dataset's {@code files}, for new files of at least {@code minNewRowCount} rows. */
-    StoredRows(ClusterApi client, String dataset, List<ImportedFile> files, long minNewRowCount, boolean hasIndex) {
+    private StoredRows(ClusterApi client, DatasetStatus status, List<ImportedFile> heldFiles, NewRows newRows) {
+        super(status.rowCount(), newRows);
         this.client = client;
-        this.dataset = dataset;
-        this.hasIndex = hasIndex;
-        presentFiles = files.stream().filter(file -> !file.removed()).toList();
-        long rowCount = presentFiles.stream().mapToLong(ImportedFile::rowCount).sum();
-        anchorSpacing = Math.max(minNewRowCount / ANCHORS_PER_COPY, Math.ceilDiv(rowCount, MAX_INTERVAL_COUNT));
-        anchorsByHash = fetchHashes(presentFiles.stream().flatMap(this::listAnchors))
-                .collect(Collectors.groupingBy(
-                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        dataset = status.name();
+        presentFiles = heldFiles.stream().filter(file -> !file.removed()).toList();
+        hasIndex = !status.versions().isEmpty();
     }
 
-    List<ImportedFile> getFiles() {
-        return presentFiles;
+    /** Refuses a file of {@code newRows} that is another version of one of {@code heldFiles}. */
+    static void checkFiles(ClusterApi client, DatasetStatus status, List<ImportedFile> heldFiles, NewRows newRows)
+            throws IOException {
+        StoredRows rows = new StoredRows(client, status, heldFiles, newRows);
+        rows.addAnchors(rows.presentFiles);
+        for (NewRows.HashedFile hashed : newRows.getFiles()) {
+            rows.checkFile(hashed);
+        }
     }
 
-    /** Returns the number of consecutive stored rows that always include an anchor. */
-    long getAnchorSpacing() {
-        return anchorSpacing;
+    private void checkFile(NewRows.HashedFile hashed) throws IOException {
+        VectorFile file = hashed.file();
+        for (Anchor anchor : getAnchors(hashed.getHash(0))) {
+            if (anchor.row() == 0) {
+                checkShortFile(hashed, anchor.file());
+            }
+        }
+        long row = Math.min(hashed.countHashes(), NewRows.BATCH_ROW_COUNT) / 2;
+        new StoredRowCheck(this, hashed)
+                .checkFile(
+                        hashed.countHashes() < getAnchorSpacing() && hasIndex
+                                ? searchIndex(readRows(file, row, 1).values())
+                                : List.of(),
+                        row);
     }
 
-    List<Anchor> getAnchors(long hash) {
-        return anchorsByHash.getOrDefault(hash, List.of());
+    /** Compares all values but the last of a file that has too few rows for samples. */
+    private void checkShortFile(NewRows.HashedFile hashed, ImportedFile known) throws IOException {
+        VectorFile file = hashed.file();
+        long rowCount = Math.min(file.rowCount(), known.rowCount());
+        if (rowCount > StoredRowCheck.MIN_MATCH_COUNT || file.rowCount() == known.rowCount()) {
+            return;
+        }
+        int lastRow = (int) rowCount - 1;
+        if (IntStream.range(0, lastRow).anyMatch(row -> hashed.getHash(row) != hashRow(known, row))) {
+            return;
+        }
+        RowRange firstRows = readRows(file, 0, lastRow + 1);
+        if (IntStream.range(0, firstRows.values().length - 1)
+                                .mapToDouble(index -> firstRows.values()[index])
+                                .distinct()
+                                .count()
+                        >= StoredRowCheck.MIN_MATCH_COUNT
+                && RowHashes.hashValues(firstRows.copyRow(lastRow)).prefix()
+                        == hashStoredRow(known, lastRow).prefix()) {
+            throw createError(
+                    file, known, "has the same first " + rowCount + " rows, apart perhaps from their last value");
+        }
     }
 
-    /** One anchor is near the start, for a copy with another first row of which only one chunk is searched. */
-    Stream<Anchor> listAnchors(ImportedFile file) {
-        long intervalCount = Math.max(MIN_FILE_INTERVAL_COUNT, Math.ceilDiv(file.rowCount(), anchorSpacing));
-        return Stream.concat(
-                        listSamples(file, intervalCount + 1),
-                        Stream.of(new Anchor(file, Math.min(file.rowCount() - 1, RowHashes.BATCH_ROW_COUNT) / 2)))
-                .distinct();
+    private static RowRange readRows(VectorFile file, long firstRow, int rowCount) throws IOException {
+        try (VectorFile.RowCursor cursor = file.openCursor()) {
+            return RowRange.readRows(cursor, firstRow, rowCount, file.dimension());
+        }
     }
 
-    /** The samples are evenly spaced from the first row to the last. */
-    private static Stream<Anchor> listSamples(ImportedFile file, long maxSampleCount) {
-        long sampleCount = Math.min(file.rowCount(), maxSampleCount);
-        return LongStream.range(0, sampleCount)
-                .mapToObj(index -> new Anchor(file, index * (file.rowCount() - 1) / Math.max(1, sampleCount - 1)));
+    @Override
+    Stream<Map.Entry<Long, Anchor>> fetchHashes(Stream<Anchor> anchors) {
+        return anchors.gather(Gatherers.mapConcurrent(THREAD_COUNT, this::hashAnchor));
     }
 
-    Set<Long> hashSamples(ImportedFile file, long maxSampleCount) {
-        return fetchHashes(listSamples(file, maxSampleCount))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+    @Override
+    void prefetchRows(Stream<Anchor> rows) {
+        fetchHashes(rows.filter(anchor ->
+                                !storedHashesById.containsKey(anchor.file().firstId() + anchor.row()))
+                        .distinct())
+                .forEach(_ -> {});
     }
 
-    private Stream<Map.Entry<Long, Anchor>> fetchHashes(Stream<Anchor> anchors) {
-        return anchors.gather(Gatherers.mapConcurrent(
-                THREAD_COUNT,
-                anchor -> Map.entry(hashRow(anchor.file(), anchor.row()).whole(), anchor)));
+    @Override
+    long hashRow(ImportedFile file, long row) {
+        return hashStoredRow(file, row).whole();
     }
 
-    RowHashes hashRow(ImportedFile file, long row) {
+    private RowHashes hashStoredRow(ImportedFile file, long row) {
         long id = file.firstId() + row;
         RowHashes hashes = storedHashesById.get(id);
         if (hashes == null) {
@@ -105,10 +119,7 @@ final class StoredRows {
     }
 
     /** Returns rows of present files that equal {@code vector} in the latest version, if that version answers. */
-    List<Anchor> searchIndex(float[] vector) {
-        if (!hasIndex) {
-            return List.of();
-        }
+    private List<Anchor> searchIndex(float[] vector) {
         try {
             QueryRequest query = QueryRequest.createRadius(vector, 0).withPage(null, MAX_INDEX_HIT_COUNT);
             return Arrays.stream(client.runQuery(dataset, query).ids())
@@ -124,6 +135,7 @@ final class StoredRows {
         }
     }
 
+    @Override
     IOException createError(VectorFile file, ImportedFile known, String relation) {
         return ChangedFileCheck.createError(file.input(), dataset, known.id(), known.name(), relation);
     }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,16 +52,39 @@ public record DatasetInput(
         return List.copyOf(identities.values());
     }
 
-    /** Returns, by import id, the files of each import that added a present file with one of {@code fingerprints}. */
+    /** Returns, by import id, the files of each import that added a present file with the bytes of one of {@code fingerprints}. */
     public SortedMap<Long, List<InputFile>> findImports(Collection<String> fingerprints) {
-        Set<String> fingerprintSet = new HashSet<>(fingerprints);
         Set<Long> importIds = streamPresentFiles()
-                .filter(file -> fingerprintSet.contains(file.fingerprint()))
+                .filter(createContentFilter(fingerprints))
                 .map(InputFile::findImportId)
                 .collect(Collectors.toSet());
         return files.stream()
                 .filter(file -> importIds.contains(file.findImportId()))
                 .collect(Collectors.groupingBy(InputFile::findImportId, TreeMap::new, Collectors.toList()));
+    }
+
+    private static Predicate<InputFile> createContentFilter(Collection<String> fingerprints) {
+        Set<String> prefixes =
+                fingerprints.stream().map(FileIdentity::getContentPrefix).collect(Collectors.toSet());
+        return file ->
+                file.fingerprint() != null && prefixes.contains(FileIdentity.getContentPrefix(file.fingerprint()));
+    }
+
+    /** Throws if a file after {@code seenFileId}, which the client of {@code source} has not examined, can conflict with it. */
+    void checkLaterFiles(Import source, long seenFileId) {
+        List<String> names = source.options().schema().columnNames();
+        boolean dependsOnAllFiles = seenFileId == 0
+                || !source.files().allowsDuplicates()
+                || (!names.isEmpty() && !names.equals(selectSchema().columnNames()));
+        Predicate<InputFile> canConflict = dependsOnAllFiles
+                ? _ -> true
+                : createContentFilter(source.files().fingerprints().values());
+        if (files.stream().filter(file -> file.id() > seenFileId).anyMatch(canConflict)) {
+            throw new ApiException(
+                    ErrorCode.CONFLICT,
+                    "last_file_id is " + seenFileId + ", but another import has added a later file to dataset '"
+                            + source.dataset() + "'");
+        }
     }
 
     /** Throws if rows with {@code schema} are not comparable to those of an earlier import. */

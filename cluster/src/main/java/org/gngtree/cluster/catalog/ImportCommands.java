@@ -195,12 +195,20 @@ public final class ImportCommands {
      * @param checksFileNames null up to catalog format 3, which appends a changed file beside its earlier rows
      * @param checksChunks null up to catalog format 4, which appends a chunk without replicas, and accepts a repetition
      *     with another {@code chunkCount}
+     * @param lastFileId if not null, the dataset must list no later file that can conflict with the import
      */
     public record CommitImport(
             long importId,
             int chunkCount,
             @Nullable Boolean checksFileNames,
-            @Nullable Boolean checksChunks) implements Command {
+            @Nullable Boolean checksChunks,
+            @Nullable Long lastFileId)
+            implements Command {
+        public CommitImport(
+                long importId, int chunkCount, @Nullable Boolean checksFileNames, @Nullable Boolean checksChunks) {
+            this(importId, chunkCount, checksFileNames, checksChunks, null);
+        }
+
         public CommitImport(long importId, int chunkCount) {
             this(importId, chunkCount, true, true);
         }
@@ -238,6 +246,9 @@ public final class ImportCommands {
             Dataset dataset = Objects.requireNonNullElseGet(
                     catalog.datasets().get(name), () -> editor.createDataset(name, openImport.dimension()));
             dataset.input().checkDuplicates(openImport, Boolean.TRUE.equals(checksFileNames));
+            if (lastFileId != null) {
+                dataset.input().checkLaterFiles(openImport, lastFileId);
+            }
             editor.putDataset(dataset.withInput(dataset.input().appendImport(openImport, editor.getNextId())));
             editor.putImport(openImport.closeAs(Import.State.COMMITTED, null, isChecked ? chunkCount : null));
             return 0;

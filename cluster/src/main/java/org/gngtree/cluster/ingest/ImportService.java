@@ -26,6 +26,7 @@ import org.gngtree.cluster.membership.CatalogClient;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.runtime.Arguments;
 import org.gngtree.core.data.RowBlock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens and commits imports. In between, {@link UploadService}, {@link FileLoader} or {@link DatasetGenerator} stores
@@ -174,7 +175,7 @@ public final class ImportService {
     }
 
     /** Commits an import and returns its dataset. If chunks are lost, it drops them from the import and is refused. */
-    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount) {
+    public DatasetStatus commitImport(ClientRequest request, long importId, int chunkCount, @Nullable Long lastFileId) {
         int lostFileCount = runRecordingRefusal(request, () -> {
             int droppedFileCount = checker.dropLostChunks(importId);
             // The check has read the latest catalog.
@@ -182,7 +183,8 @@ public final class ImportService {
             return droppedFileCount;
         });
         try {
-            catalogClient.submitCommand(request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount)));
+            catalogClient.submitCommand(
+                    request.wrapCommand(new ImportCommands.CommitImport(importId, chunkCount, true, true, lastFileId)));
         } catch (ApiException error) {
             if (lostFileCount == 0 || error.getCode() != ErrorCode.CONFLICT) {
                 throw error;

@@ -131,8 +131,9 @@ final class NodeApi implements ClusterApi {
     }
 
     @Override
-    public DatasetStatus commitImport(long importId, int chunkCount) {
-        return ingest.imports().commitImport(identifyImportStep("commit", importId, chunkCount), importId, chunkCount);
+    public DatasetStatus commitImport(long importId, int chunkCount, @Nullable Long lastFileId) {
+        return ingest.imports()
+                .commitImport(identifyImportStep("commit", importId, chunkCount), importId, chunkCount, lastFileId);
     }
 
     @Override

@@ -69,8 +69,11 @@ final class ApiRoutes {
                         .withoutChanges(),
                 Route.createJson("GET /v1/imports", _ -> Map.of("imports", api.listImports())),
                 Route.createJson(
-                        "POST /v1/imports/{id}/commit?chunk_count",
-                        request -> api.commitImport(request.getLong("id"), request.getInt("chunk_count"))),
+                        "POST /v1/imports/{id}/commit?chunk_count&last_file_id",
+                        request -> api.commitImport(
+                                request.getLong("id"),
+                                request.getInt("chunk_count"),
+                                request.getOptionalLong("last_file_id"))),
                 Route.createEmpty(
                         "POST /v1/imports/{id}/acknowledge", request -> api.acknowledgeImport(request.getLong("id"))),
                 Route.createEmpty(

@@ -1,0 +1,122 @@
+package org.gngtree.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Map;
+import org.gngtree.api.ImportRequest;
+import org.gngtree.cli.ingest.FileImport;
+import org.gngtree.client.GngTreeClient;
+import org.gngtree.formats.storage.InputFile;
+import org.gngtree.formats.storage.LocalFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command checks its files against those that another command commits while it runs. */
+class ConcurrentImportIT extends ImportFixture {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "x,y|y,x_mm",
+                "width,height|height_mm,width_mm",
+                "'# sepal length sepal width'|# sepal width sepal length"
+            })
+    void contradictingHeaderIsRefused(String otherHeader, String header) throws IOException {
+        Path other = writeFile("1.csv", otherHeader + "\n1.5,2.5\n");
+        Path file = writeFile("2.csv", header + "\n4.5,3.5\n");
+
+        assertThatThrownBy(() -> importConcurrently(file, other, false)).hasMessageContaining("order");
+        try (GngTreeClient client = createClient()) {
+            assertThat(client.getDataset(dataset).rowCount()).isEqualTo(1);
+            assertThat(client.listImports()).noneMatch(open -> open.dataset().equals(dataset));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void independentFileIsAppended(boolean skipsImported) throws IOException {
+        Path other = writeFile("1.csv", "x,y\n" + formatRows(0, 100));
+        Path file = writeFile("2.csv", "x,y\n" + formatRows(100, 200));
+
+        assertThat(importConcurrently(file, other, skipsImported).status().rowCount())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void convertedCopyIsRefusedAndThenSkipped() throws IOException {
+        Path other = writeFile("1.csv", "1.5,2.5\n");
+        Path file = writeFile("1.tsv", "1.5\t2.5\n");
+
+        assertThatThrownBy(() -> importConcurrently(file, other, true)).hasMessageContaining("meanwhile added");
+        assertRowCount(importNewFiles(), 1);
+    }
+
+    @Test
+    void copyWithoutItsFirstRowIsRefused() throws IOException {
+        Path other = writeFile("1.csv", formatRows(0, 100));
+        Path file = writeFile("2.csv", formatRows(1, 100));
+
+        assertThatThrownBy(() -> importConcurrently(file, other, true)).hasMessageContaining("--id 1");
+    }
+
+    @Test
+    void repetitionWithAnotherReadOptionIsRefused() throws IOException {
+        Path file = writeFile("1.csv", "x,y\n1.5,2.5\n");
+        importWithoutAcknowledgement(file);
+
+        runImport(file, "--header=true").assertFailure("1.csv", "interrupted");
+        assertRowCount(importNewFiles("--header=true"), 1);
+    }
+
+    @Test
+    void delayedCommitIsRefusedOnlyAfterAFileWithItsContents() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n")), 1);
+        try (GngTreeClient client = createClient()) {
+            long repeatedId =
+                    uploadRow(client, client.listFiles(dataset).getFirst().fingerprint());
+            long unrelatedId = uploadRow(client, "unrelated");
+
+            assertRowCount(runImport(writeFile("2.csv", "1.5,2.5\n")), 2);
+
+            assertThatThrownBy(() -> client.commitImport(repeatedId, 1, 1L)).hasMessageContaining("last_file_id");
+            assertThat(client.commitImport(unrelatedId, 1, 1L).rowCount()).isEqualTo(3);
+        }
+    }
+
+    private long uploadRow(GngTreeClient client, String fingerprint) {
+        ImportRequest request = new ImportRequest(2, 1, false, Map.of("2.csv", fingerprint), true).withReaderVersion(1);
+        long importId = client.beginImport(dataset, request, null).id();
+        client.uploadChunk(importId, 0, "2.csv", new byte[2 * Float.BYTES]);
+        return importId;
+    }
+
+    /** Imports {@code other} after the command for {@code file} has read the dataset, when it first accesses its inputs. */
+    private FileImport.Result importConcurrently(Path file, Path other, boolean skipsImported) throws IOException {
+        InputFile input = LocalFile.describeFile(file);
+        List<InputFile> inputs = new AbstractList<>() {
+            private boolean hasImportedOther;
+
+            @Override
+            public InputFile get(int index) {
+                if (!hasImportedOther) {
+                    hasImportedOther = true;
+                    runImport(other).assertSuccess();
+                }
+                return input;
+            }
+
+            @Override
+            public int size() {
+                return 1;
+            }
+        };
+        return importInputs(inputs, skipsImported);
+    }
+}
