@@ -8,7 +8,7 @@
 
 **Fix.** A node answers `false` only for one of the last 16,384 requests that it has finished, and says nothing about others.
 
-**Cost.** A long call still waits without a limit if a proxy swallows the request itself, or loses the reply while it sends the probes to another node. The client cannot tell
+**Cost.** A long call still waits, for [up to an hour](K211-unconfirmed-long-call.md), if a proxy swallows the request itself, or loses the reply while it sends the probes to another node. The client cannot tell
 either from a node at work. A retry behind a balancer can still be cancelled if the probes reach the node of its earlier attempt.
 
 **Test.** `RequestContextTest.probeReportsWhetherARequestIsBeingServed`.

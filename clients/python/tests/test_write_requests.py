@@ -1,5 +1,6 @@
 """The headers that make the outcome of a write final."""
 
+import socket
 from contextlib import suppress
 from unittest.mock import Mock, patch
 
@@ -39,8 +40,22 @@ def test_every_write_has_its_own_key_and_request_id(offline_client):
     assert len({header["Idempotency-Key"] for header in headers}) == 8
 
 
-def test_unknown_token_after_an_unanswered_attempt_is_an_unknown_outcome(offline_client):
-    failures = [NoReplyError("unavailable", "no reply"), gngtree.ApiError("unauthenticated", "unknown token")]
+def test_abandoned_write_closes_its_connection():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = gngtree.Client(f"http://127.0.0.1:{listener.getsockname()[1]}", retry_timeout=0)
+        with pytest.raises(gngtree.UnavailableError):
+            client.cancel_build(1)
+
+        # The connection of the write precedes that of the probe. Its request timeout is 120 s.
+        with listener.accept()[0] as connection:
+            connection.settimeout(20)
+            while connection.recv(4096):
+                pass
+
+
+@pytest.mark.parametrize("first_error_type", [NoReplyError, gngtree.UnavailableError])
+def test_unknown_token_after_an_unanswered_attempt_is_an_unknown_outcome(offline_client, first_error_type):
+    failures = [first_error_type("unavailable", "no reply"), gngtree.ApiError("unauthenticated", "unknown token")]
     with (
         patch.object(HttpSender, "send_request", Mock(side_effect=failures)),
         pytest.raises(gngtree.UnavailableError, match="unknown token"),

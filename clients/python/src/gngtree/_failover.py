@@ -63,7 +63,7 @@ class FailoverCaller:
                     failure_messages[index] = error.detail
                     if not isinstance(error, ConnectionFailedError):
                         self._cluster_reached = True
-                        has_unanswered_attempt |= isinstance(error, NoReplyError)
+                        has_unanswered_attempt |= error.code != "overloaded"
                     if self._current_index == index:
                         self._current_index = (index + 1) % endpoint_count
                     untrusted_count += isinstance(error, UntrustedCertificateError)
@@ -94,7 +94,7 @@ class FailoverCaller:
                     is_write = "Idempotency-Key" in request.headers
                     if error.code == "unauthenticated" and has_unanswered_attempt and is_write:
                         # The cluster cannot record this refusal, and the silent node may accept other tokens.
-                        problem = "the outcome is unknown, because one attempt got no reply and the next was refused"
+                        problem = "the outcome is unknown, because one attempt got no result and the next was refused"
                         raise UnavailableError("unavailable", f"{problem}: {error.detail}") from error
                     raise
                 else:

@@ -10,6 +10,7 @@ from concurrent.futures import Future, wait
 
 import urllib3
 
+from ._cancellation import POOL_CLASSES_BY_SCHEME, Cancellation
 from ._errors import ApiError, NotFoundError, UnavailableError
 from ._records import JsonObject
 from ._request import Request
@@ -54,22 +55,18 @@ class HttpSender:
         self._request_timeout = request_timeout
         ca_path = None if ca_certificate is None else _check_certificate_file(ca_certificate)
         self._pools = urllib3.PoolManager(maxsize=_MAX_IDLE_CONNECTIONS_PER_NODE, ca_certs=ca_path)
+        self._pools.pool_classes_by_scheme = POOL_CLASSES_BY_SCHEME
 
     def send_request(self, endpoint: str, request: Request, failover_timeout: float) -> JsonObject:
         """Returns the reply's JSON body, waiting for as long as the node answers probes within `failover_timeout`."""
         timeout = min(self._request_timeout, max(request.deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
-        deadline = time.monotonic() + timeout
-        response = self._start_exchange(endpoint, request, timeout)
-        probe_delay = failover_timeout * _PROBE_DELAY_SHARE
-        while not wait([response], probe_delay).done:
-            if time.monotonic() > deadline:
-                raise NoReplyError("unavailable", f"{endpoint}: no reply within {timeout:g} s")
-            probe = self._start_exchange(endpoint, _LIVENESS_PROBE, failover_timeout)
-            probe_deadline = time.monotonic() + failover_timeout - probe_delay
-            wait([response, probe], failover_timeout - probe_delay, return_when="FIRST_COMPLETED")
-            probe_answered = probe.done() and probe.exception() is None
-            if not probe_answered and not wait([response], max(0, probe_deadline - time.monotonic())).done:
-                raise NoReplyError("unavailable", f"{endpoint}: no reply to a probe within {failover_timeout} s")
+        cancellation = Cancellation()
+        try:
+            response = self._start_exchange(endpoint, request, timeout, cancellation)
+            self._wait_for_response(endpoint, response, timeout, failover_timeout)
+        except BaseException:
+            cancellation.cancel_exchange()
+            raise
         try:
             status, body = response.result()
         except urllib3.exceptions.HTTPError as error:
@@ -79,10 +76,28 @@ class HttpSender:
     def close(self) -> None:
         self._pools.clear()
 
-    def _start_exchange(self, endpoint: str, request: Request, timeout: float) -> Future[tuple[int, bytes]]:
+    def _wait_for_response(
+        self, endpoint: str, response: Future[tuple[int, bytes]], timeout: float, failover_timeout: float
+    ) -> None:
+        deadline = time.monotonic() + timeout
+        probe_delay = failover_timeout * _PROBE_DELAY_SHARE
+        while not wait([response], probe_delay).done:
+            if time.monotonic() > deadline:
+                raise NoReplyError("unavailable", f"{endpoint}: no reply within {timeout:g} s")
+            probe = self._start_exchange(endpoint, _LIVENESS_PROBE, failover_timeout, Cancellation())
+            probe_deadline = time.monotonic() + failover_timeout - probe_delay
+            wait([response, probe], failover_timeout - probe_delay, return_when="FIRST_COMPLETED")
+            probe_answered = probe.done() and probe.exception() is None
+            if not probe_answered and not wait([response], max(0, probe_deadline - time.monotonic())).done:
+                raise NoReplyError("unavailable", f"{endpoint}: no reply to a probe within {failover_timeout} s")
+
+    def _start_exchange(
+        self, endpoint: str, request: Request, timeout: float, cancellation: Cancellation
+    ) -> Future[tuple[int, bytes]]:
         result: Future[tuple[int, bytes]] = Future()
 
         def run_exchange() -> None:
+            cancellation.bind_thread()
             try:
                 response = self._pools.request(
                     request.method,

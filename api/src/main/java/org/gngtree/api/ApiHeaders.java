@@ -11,6 +11,9 @@ public final class ApiHeaders {
     /** The id of another request, for which the reply then has {@link #REQUEST_ACTIVE}. */
     public static final String PROBED_REQUEST_ID = "Gngtree-Probed-Request-Id";
 
+    /** The milliseconds since the probed request was sent. A node that has started since then reports it as finished. */
+    public static final String PROBED_REQUEST_AGE = "Gngtree-Probed-Request-Age";
+
     /** {@code true} while the node serves the probed request, {@code false} once it has finished it, and absent for an unknown one. */
     public static final String REQUEST_ACTIVE = "Gngtree-Request-Active";
 

@@ -96,14 +96,15 @@ final class FailoverCaller {
                     // The cluster cannot record this refusal, and the silent node may accept other tokens.
                     throw new ApiException(
                             ErrorCode.UNAVAILABLE,
-                            "the outcome is unknown, because one attempt got no reply and the next was refused: "
+                            "the outcome is unknown, because one attempt got no result and the next was refused: "
                                     + failure.getMessage());
                 }
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
                 }
-                hasUnansweredAttempt |=
-                        failure.getCause() != null && !Responses.isConnectionFailure(failure.getCause());
+                hasUnansweredAttempt |= failure.getCause() == null
+                        ? failure.getCode() != ErrorCode.OVERLOADED
+                        : !Responses.isConnectionFailure(failure.getCause());
                 failureMessages.put(endpointIndex, failure.getMessage());
                 overloaded = failure.getCode() == ErrorCode.OVERLOADED;
                 if (reportedFailure == null) {

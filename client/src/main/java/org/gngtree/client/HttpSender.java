@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -15,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ErrorCode;
@@ -34,10 +34,31 @@ final class HttpSender implements AutoCloseable {
     /** The share of the failover timeout that passes before each probe is 1 / this value. */
     private static final int PROBE_DELAY_DIVISOR = 4;
 
+    /** A long-running call waits for so many request timeouts while the probes say nothing about it. */
+    private static final int MAX_UNCONFIRMED_TIMEOUT_COUNT = 30;
+
     private final ClientOptions options;
     private final HttpClient httpClient;
     private final Set<CompletableFuture<?>> pendingExchanges = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
+
+    private static final class AttemptClock {
+        private final long startNanos = System.nanoTime();
+        private volatile long confirmationNanos = startNanos;
+        private volatile long timeoutStartNanos = startNanos;
+
+        /** A reply without {@code activity}, such as that of another node behind a load balancer, says nothing about the call. */
+        void recordProbe(List<String> activity, Duration requestTimeout) {
+            long nowNanos = System.nanoTime();
+            if (activity.contains("true")) {
+                confirmationNanos = nowNanos;
+            }
+            if (!activity.contains("false")
+                    && (nowNanos - confirmationNanos) / MAX_UNCONFIRMED_TIMEOUT_COUNT < requestTimeout.toNanos()) {
+                timeoutStartNanos = nowNanos;
+            }
+        }
+    }
 
     HttpSender(ClientOptions options) {
         this.options = options;
@@ -67,7 +88,7 @@ final class HttpSender implements AutoCloseable {
     HttpResponse<byte[]> sendWithProbes(URI endpoint, ApiCall call, Duration failoverTimeout)
             throws IOException, InterruptedException {
         Duration probeDelay = failoverTimeout.dividedBy(PROBE_DELAY_DIVISOR);
-        AtomicLong timeoutStartNanos = new AtomicLong(System.nanoTime());
+        AttemptClock clock = new AttemptClock();
         BodyTransfer transfer = new BodyTransfer(call.body());
         CompletableFuture<HttpResponse<byte[]>> response = startExchange(createRequest(endpoint, call, transfer));
         try {
@@ -76,13 +97,12 @@ final class HttpSender implements AutoCloseable {
                 // Uploads can saturate the link and delay a probe, so progress before or during the probe counts as an
                 // answer.
                 if (!transfer.pollProgress()
-                        && !probeEndpoint(
-                                endpoint, call, timeoutStartNanos, response, failoverTimeout.minus(probeDelay))
+                        && !probeEndpoint(endpoint, call, clock, response, failoverTimeout.minus(probeDelay))
                         && !transfer.pollProgress()) {
                     throw createTimeoutException(failoverTimeout);
                 }
                 if (!response.isDone()
-                        && System.nanoTime() - timeoutStartNanos.get()
+                        && System.nanoTime() - clock.timeoutStartNanos
                                 > options.requestTimeout().toNanos()) {
                     throw createTimeoutException(options.requestTimeout());
                 }
@@ -109,19 +129,21 @@ final class HttpSender implements AutoCloseable {
 
     /** Returns whether the pending response or a new probe completes within {@code timeout}. */
     private boolean probeEndpoint(
-            URI endpoint, ApiCall call, AtomicLong timeoutStartNanos, CompletableFuture<?> response, Duration timeout)
+            URI endpoint, ApiCall call, AttemptClock clock, CompletableFuture<?> response, Duration timeout)
             throws InterruptedException {
         HttpRequest.Builder request = createRequest(endpoint, LIVENESS_PROBE, new BodyTransfer(null));
         if (call.longRunning()) {
             request.header(ApiHeaders.PROBED_REQUEST_ID, Objects.requireNonNull(call.requestId()));
+            request.header(
+                    ApiHeaders.PROBED_REQUEST_AGE,
+                    Long.toString(Duration.ofNanos(System.nanoTime() - clock.startNanos)
+                            .toMillis()));
         }
         CompletableFuture<HttpResponse<byte[]>> probe = startExchange(request);
         CompletableFuture<Boolean> probeAnswered = new CompletableFuture<>();
         probe.thenAccept(reply -> {
-            // A reply without the header, such as that of a proxy, says nothing about the call.
-            if (call.longRunning()
-                    && !reply.headers().allValues(ApiHeaders.REQUEST_ACTIVE).contains("false")) {
-                timeoutStartNanos.set(System.nanoTime());
+            if (call.longRunning()) {
+                clock.recordProbe(reply.headers().allValues(ApiHeaders.REQUEST_ACTIVE), options.requestTimeout());
             }
             probeAnswered.complete(true);
         });

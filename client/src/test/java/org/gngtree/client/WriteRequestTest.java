@@ -78,6 +78,30 @@ class WriteRequestTest {
     }
 
     @Test
+    void unknownTokenAfterAnUnavailableNodeIsAnUnknownOutcome() throws IOException {
+        cluster.addNode(request -> Reply.createError(ErrorCode.UNAVAILABLE, "no leader"));
+        cluster.addNode(request -> Reply.createError(ErrorCode.UNAUTHENTICATED, "unknown token"));
+
+        assertThatThrownBy(() -> cluster.createClient().deleteDataset("d", null))
+                .hasMessageContaining("unknown token")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    @Timeout(60)
+    void longCallThatNoProbeConfirmsEnds() throws IOException {
+        cluster.addNode(request -> {
+            Thread.sleep(Long.MAX_VALUE);
+            return REFUSAL;
+        });
+
+        assertThatThrownBy(() -> cluster.createClient(options -> options.withRequestTimeout(Duration.ofMillis(100))
+                                .withRetryTimeout(Duration.ofMillis(1)))
+                        .loadFiles(1, LOAD))
+                .hasMessageContaining("no reply");
+    }
+
+    @Test
     void repeatsALongCallThatTheNodeNoLongerServes() throws IOException {
         AtomicInteger attemptCount = new AtomicInteger();
         FakeNode node = cluster.addNode(request -> {

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.gngtree.api.ApiHeaders;
@@ -20,6 +21,7 @@ final class ActiveRequests {
     /** A longer id is invalid. */
     private static final int MAX_ID_LENGTH = 256;
 
+    private final long startNanos = System.nanoTime();
     private final Map<String, Integer> attemptCounts = new HashMap<>();
 
     /** The least recently finished or probed one comes first. */
@@ -30,6 +32,7 @@ final class ActiveRequests {
         String probedId = request.getHeaders().get(ApiHeaders.PROBED_REQUEST_ID);
         if (probedId != null) {
             findActivity(probedId)
+                    .or(() -> predatesProcess(request) ? Optional.of(false) : Optional.empty())
                     .ifPresent(isActive -> response.getHeaders().put(ApiHeaders.REQUEST_ACTIVE, isActive.toString()));
         }
         String requestId = request.getHeaders().get(ApiHeaders.REQUEST_ID);
@@ -43,6 +46,14 @@ final class ActiveRequests {
         } finally {
             recordEnd(requestId);
         }
+    }
+
+    /** Returns whether the request that {@code probe} names was sent before this node started. */
+    private boolean predatesProcess(Request probe) {
+        String ageMillis = probe.getHeaders().get(ApiHeaders.PROBED_REQUEST_AGE);
+        return ageMillis != null
+                && ageMillis.matches("[0-9]{1,18}")
+                && Long.parseLong(ageMillis) > TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
     private synchronized Optional<Boolean> findActivity(String requestId) {

@@ -121,6 +121,23 @@ class RequestContextTest {
         assertThat(probeRequest("call")).isEqualTo("false");
     }
 
+    @Test
+    void requestThatIsOlderThanTheNodeIsNotBeingServed() {
+        for (String ageMillis : new String[] {"0", "86400000"}) {
+            assertThat(fixture.sendRequest(
+                                    "GET /v1/node",
+                                    "",
+                                    ApiHeaders.PROBED_REQUEST_ID,
+                                    "call",
+                                    ApiHeaders.PROBED_REQUEST_AGE,
+                                    ageMillis)
+                            .headers()
+                            .firstValue(ApiHeaders.REQUEST_ACTIVE)
+                            .orElse("unknown"))
+                    .isEqualTo(ageMillis.equals("0") ? "unknown" : "false");
+        }
+    }
+
     private String probeRequest(String requestId) {
         return fixture.sendRequest("GET /v1/node", "", ApiHeaders.PROBED_REQUEST_ID, requestId)
                 .headers()
