@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
@@ -154,16 +155,20 @@ class FailedDiskTest {
     }
 
     /** The restart clears the resident manifest, and the local copy of its file is unreadable. */
-    @Test
-    void workerWhoseReadsHangLoadsTheManifestFromAnotherNode() {
+    @ParameterizedTest
+    @ValueSource(strings = {"worker-0", "coordinator-0"})
+    void nodeWhoseReadsHangLoadsTheManifestFromAnotherNode(String nodeName) {
         scripted.runScenario(() -> {
-            SimulatedNode worker = importChunk();
+            importChunk();
+            failedWorker = nodeName;
+            SimulatedNode node = scripted.cluster.getNode(nodeName);
             scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
-            worker.getMachine().killProcess();
+            checkQueryIsAnswered(node);
+            node.getMachine().killProcess();
             hangsInsteadOfFailing = true;
             failingMethods.add("readFully");
-            scripted.cluster.startNode(worker);
-            checkQueryIsAnswered(worker);
+            scripted.cluster.startNode(node);
+            checkQueryIsAnswered(node);
         });
     }
 
@@ -176,6 +181,30 @@ class FailedDiskTest {
             scripted.client.sleep(Duration.ofSeconds(45));
             scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
             checkQueryIsAnswered(worker);
+        });
+    }
+
+    @Test
+    void workerWhoseFsyncHangsForwardsAnUpload() {
+        scripted.runUnchecked(() -> {
+            SimulatedNode worker = importChunk();
+            hangsInsteadOfFailing = true;
+            failingMethods.add("syncContents");
+            scripted.client.sleep(Duration.ofSeconds(45));
+            long importId = scripted.client
+                    .callWithRetries("begin", api -> api.beginImport("other", new ImportRequest(1, 0), "key"))
+                    .id();
+
+            scripted.client.callNode(worker, api -> {
+                api.uploadChunk(importId, 0, null, new byte[Float.BYTES]);
+                return true;
+            });
+
+            assertThat(scripted.cluster
+                            .getCommittedCatalog()
+                            .requireImport(importId)
+                            .chunks())
+                    .hasSize(1);
         });
     }
 

@@ -26,7 +26,7 @@ final class UploadBuffers {
     UploadBuffers(NodeContext node) {
         this.node = node;
         node.rpc()
-                .registerHandler(
+                .registerInMemoryHandler(
                         READ,
                         request -> node.rpc()
                                 .produceBulkReply(() ->

@@ -92,17 +92,25 @@ public final class Rpc {
 
     /** Registers a handler that may block. */
     public <Q, R> void registerHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
+        addHandler(method, createBlockingHandler(method, handler));
+    }
+
+    /** Like {@link #registerHandler}, for a handler that does not use the disk, and so is exempt from {@link #setDiskCheck}. */
+    public <Q, R> void registerInMemoryHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
+        handlers.put(method.name(), createBlockingHandler(method, handler));
+    }
+
+    private <Q, R> Function<byte[], CompletableFuture<byte[]>> createBlockingHandler(
+            RpcMethod<Q, R> method, Function<Q, R> handler) {
         Function<byte[], byte[]> chain = method.requestCodec()
                 .decoder()
                 .andThen(handler)
                 .andThen(method.replyCodec().encoder());
-        addHandler(
-                method,
-                request -> tasks.forkTask(() -> {
-                    byte[] reply = chain.apply(request);
-                    trafficMeter.addBulkBytes(method, reply.length, request.length);
-                    return reply;
-                }));
+        return request -> tasks.forkTask(() -> {
+            byte[] reply = chain.apply(request);
+            trafficMeter.addBulkBytes(method, reply.length, request.length);
+            return reply;
+        });
     }
 
     /** Registers a handler that runs on the transport's thread, so it must not block. Its traffic is not metered. */

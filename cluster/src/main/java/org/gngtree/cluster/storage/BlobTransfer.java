@@ -80,6 +80,11 @@ public final class BlobTransfer {
                 requestCheck(node.getName(), blob);
             }
         }
+        return loadRemoteBytes(blob);
+    }
+
+    /** Like {@link #loadBytes}, without reading the local file. */
+    byte[] loadRemoteBytes(Blob blob) {
         return trySources(blob, source -> readVerifiedBytes(blob, source));
     }
 

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ErrorCode;
@@ -42,7 +44,7 @@ public final class ManifestCache {
             Codec.BULK);
     private static final int PIECES_PER_TRANSFER = 4;
     private static final int MAX_CONCURRENT_LOAD_COUNT = 4;
-    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
 
     /** The most that a request counts for a manifest, so that one of any size can be loaded. */
     private static final long MAX_REQUEST_BYTES = 32 << 20;
@@ -56,7 +58,7 @@ public final class ManifestCache {
     private final ResidentManifests manifests;
     private final Memoizer<String, LoadedManifest> loads = new Memoizer<>();
     private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT, true);
-    private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT);
+    private final Semaphore diskPermits = new Semaphore(MAX_CONCURRENT_LOAD_COUNT);
     private final ForwardedPieces<PieceRequest> forwardedPieces;
 
     public ManifestCache(NodeContext node, BlobStore store, BlobTransfer transfer) {
@@ -165,26 +167,34 @@ public final class ManifestCache {
     }
 
     private byte[] fetchBytes(Blob blob) {
-        byte[] bytes = assembleFromTree(blob).orElseGet(() -> transfer.loadBytes(withAllSources(blob)));
+        Optional<byte[]> contents = store.hasBlob(blob)
+                ? tryDiskAccess("Reading " + blob.name(), () -> transfer.loadBytes(blob.withReplicas(List.of())))
+                : assembleFromTree(blob);
+        byte[] bytes = contents.orElseGet(() -> transfer.loadRemoteBytes(withAllSources(blob)));
         if (!store.hasBlob(blob)) {
-            storeLocalCopy(blob.name(), bytes);
+            tryDiskAccess("Storing " + blob.name(), () -> store.storeBytes(blob.name(), bytes));
         }
         forwardedPieces.removePieces(request -> request.blob().name().equals(blob.name()));
         return bytes;
     }
 
-    /** The copy is optional, so a hung disk must not block the load. The permits bound the memory of unfinished writes. */
-    private void storeLocalCopy(String name, byte[] bytes) {
-        if (writePermits.tryAcquire()) {
-            CompletableFuture<Boolean> write = node.tasks().forkTask(() -> {
+    /**
+     * Returns empty if {@code access} fails or exceeds the timeout. The local copy is optional, so a hung disk must not block a
+     * load. The permits bound the threads and the memory of unfinished accesses.
+     */
+    private <T> Optional<T> tryDiskAccess(String description, Supplier<T> access) {
+        AtomicReference<T> result = new AtomicReference<>();
+        if (diskPermits.tryAcquire()) {
+            CompletableFuture<Boolean> task = node.tasks().forkTask(() -> {
                 try {
-                    return Tasks.tryAction("Storing " + name, () -> store.storeBytes(name, bytes));
+                    return Tasks.tryAction(description, () -> result.set(access.get()));
                 } finally {
-                    writePermits.release();
+                    diskPermits.release();
                 }
             });
-            node.tasks().awaitDone(write, WRITE_TIMEOUT);
+            node.tasks().awaitDone(task, DISK_TIMEOUT);
         }
+        return Optional.ofNullable(result.get());
     }
 
     /** Returns empty if a piece is unavailable or corrupt. */
