@@ -41,6 +41,7 @@ A long file of ratings contained all rows of a short one, so that probability is
 
 **Cost.** A command with new files makes up to 4,096 row requests, and four per held file, 16 at a time. It fails while the chunk of such a row is unreadable. It parses every new file once more, in one thread.
 Measured once on an overloaded machine, 10 new rows beside 100,000 took 12 s instead of 7, and 8,000,000 beside 1,200,000 took 23 s instead of 10.
+Files that share rows by chance take further requests: 235 beside 365 took from 15 to 102 s, against 6 s without common rows.
 
 **Tests.** In `RepeatedImportIT`: `renamedPartialCopyIsRefused`, `renamedFileWithAnotherFirstRowIsRefused`, `renamedPartialCopyOfThreeRowsIsRefused`, `fileThatSharesOnlyItsFirstRowsIsAppended`,
 `filesWithTheSameReferenceRowsAreAppended`, `newTargetOfARecordedLinkIsAppended`, `renamedFileWithReorderedRowsIsRefused`, `renamedFileWithShuffledRowsIsRefused`,

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The headers that identify a call, and what the client concludes from them. */
 @Timeout(50)
@@ -97,6 +98,20 @@ class WriteRequestTest {
 
         assertThatThrownBy(() -> cluster.createClient(options -> options.withRequestTimeout(Duration.ofMillis(100))
                                 .withRetryTimeout(Duration.ofMillis(1)))
+                        .loadFiles(1, LOAD))
+                .hasMessageContaining("no reply");
+    }
+
+    @Test
+    @ExpectedToFail("K211: behind a load balancer, a lost call equals one that another node is serving")
+    void longCallThatNoProbeConfirmsEndsAfterTheRequestTimeout() throws IOException {
+        cluster.addNode(request -> {
+            Thread.sleep(5000);
+            return REFUSAL;
+        });
+
+        assertThatThrownBy(() -> cluster.createClient(options -> options.withRequestTimeout(Duration.ofSeconds(3))
+                                .withRetryTimeout(Duration.ZERO))
                         .loadFiles(1, LOAD))
                 .hasMessageContaining("no reply");
     }

@@ -26,6 +26,9 @@ final class StoredRowCheck {
     /** More common rows than this are not only reference rows. */
     static final int MAX_SHARED_ROW_COUNT = 2 * MAX_REFERENCE_ROW_COUNT;
 
+    /** A row that more anchors have, such as one of zeros, would cost requests for each of them, and identifies no offset. */
+    private static final int MAX_ALIGNING_ANCHOR_COUNT = 64;
+
     private final AnchoredRows storedRows;
     private final NewRows.HashedFile hashed;
 
@@ -54,7 +57,9 @@ final class StoredRowCheck {
             List<Anchor> anchors = storedRows.getAnchors(hashed.getHash(row));
             if (!anchors.isEmpty() && foundHashes.add(hashed.getHash(row))) {
                 for (Anchor anchor : anchors) {
-                    matches.add(createMatch(anchor, row));
+                    if (anchors.size() <= MAX_ALIGNING_ANCHOR_COUNT || (row == 0 && anchor.row() == 0)) {
+                        matches.add(createMatch(anchor, row));
+                    }
                 }
             }
         }
