@@ -17,6 +17,14 @@ class DataDirectoryTest {
     Path directory;
 
     @Test
+    void namesAnUnreadableIdentityFile() throws IOException {
+        Path file = Files.createDirectory(directory.resolve("identity.json"));
+
+        assertThatThrownBy(() -> DataDirectory.open(directory, CLUSTER_ID, "worker-0"))
+                .hasMessageContaining("cannot read " + file);
+    }
+
+    @Test
     void admitsOneNodeAtATime() throws IOException {
         Path path = directory.resolve("missing/parent");
         try (DataDirectory opened = DataDirectory.open(path, CLUSTER_ID, "worker-0")) {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.gngtree.core.io.DurableFiles;
@@ -17,23 +19,37 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 record RecordFile<T>(Path file, Class<T> type) {
     private static final CBORMapper MAPPER = new CBORMapper();
 
-    /** Restores either of the two files from the other. Returns nothing if the file is missing, or both are damaged. */
+    /**
+     * Restores either of the two files from the other. Returns nothing if the file is missing, or both are damaged.
+     * A read error may be transient, so it is thrown unless the other file is intact.
+     */
     Optional<T> readValue() throws IOException {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
-        Optional<T> value = decodeFile(file);
-        Optional<T> copiedValue = Files.exists(getCopyFile()) ? decodeFile(getCopyFile()) : Optional.empty();
+        List<IOException> readErrors = new ArrayList<>();
+        Optional<T> value = decodeFile(file, readErrors);
+        Optional<T> copiedValue =
+                Files.exists(getCopyFile(file)) ? decodeFile(getCopyFile(file), readErrors) : Optional.empty();
         if (value.isEmpty() && copiedValue.isPresent()) {
-            DurableFiles.writeFile(file, Files.readAllBytes(getCopyFile()));
+            DurableFiles.writeFile(file, Files.readAllBytes(getCopyFile(file)));
         } else if (value.isPresent() && copiedValue.isEmpty()) {
-            DurableFiles.writeFile(getCopyFile(), Files.readAllBytes(file));
+            DurableFiles.writeFile(getCopyFile(file), Files.readAllBytes(file));
+        } else if (!readErrors.isEmpty()) {
+            throw readErrors.getFirst();
         }
         return value.or(() -> copiedValue);
     }
 
-    private Optional<T> decodeFile(Path path) throws IOException {
-        byte[] bytes = Files.readAllBytes(path);
+    private Optional<T> decodeFile(Path path, List<IOException> readErrors) {
+        byte[] bytes;
+        try {
+            bytes = Files.readAllBytes(path);
+        } catch (IOException error) {
+            LoggerFactory.getLogger(RecordFile.class).warn("Cannot read {}: {}", path, error.toString());
+            readErrors.add(UnreadableFiles.createReadError(path, error));
+            return Optional.empty();
+        }
         if (bytes.length <= Integer.BYTES || ByteBuffer.wrap(bytes).getInt() != computeChecksum(bytes)) {
             LoggerFactory.getLogger(RecordFile.class).warn("Ignoring {}, which is corrupt or truncated", path);
             return Optional.empty();
@@ -45,11 +61,11 @@ record RecordFile<T>(Path file, Class<T> type) {
         byte[] encoded = MAPPER.writeValueAsBytes(value);
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + encoded.length).put(Integer.BYTES, encoded);
         byte[] bytes = content.putInt(computeChecksum(content.array())).array();
-        DurableFiles.writeFile(getCopyFile(), bytes);
+        DurableFiles.writeFile(getCopyFile(file), bytes);
         DurableFiles.writeFile(file, bytes);
     }
 
-    private Path getCopyFile() {
+    static Path getCopyFile(Path file) {
         return file.resolveSibling(file.getFileName() + ".copy");
     }
 

@@ -23,20 +23,28 @@ record UnreadableFiles(StorageLayout layout, Opener opener) {
         ByteSource openFile(Path file) throws IOException;
     }
 
-    /** Throws unless every file can be read to its end, apart from those that a start only overwrites. */
+    /** Throws unless every file can be read to its end, apart from each {@link RecordFile} and those that a start only overwrites. */
     void checkFiles() throws IOException {
         List<Path> files = new ArrayList<>(listFiles());
         files.removeAll(List.of(layout.getProbeFile(), layout.getConfigurationFile(), layout.getLockFile()));
+        for (Path file :
+                List.of(layout.getEpochFile(), layout.getGenerationFile(), layout.getRecoveredPositionFile())) {
+            files.removeAll(List.of(file, RecordFile.getCopyFile(file)));
+        }
         for (Path file : files) {
             try {
                 readFile(file);
             } catch (IOException error) {
-                throw new IOException(
-                        "cannot read %s: %s; if that persists, erase the data directory while the other coordinators are voting, or else force a recovery"
-                                .formatted(file, error.getMessage()),
-                        error);
+                throw createReadError(file, error);
             }
         }
+    }
+
+    static IOException createReadError(Path file, IOException error) {
+        return new IOException(
+                "cannot read %s: %s; if that persists, erase the data directory while the other coordinators are voting, or else force a recovery"
+                        .formatted(file, error.getMessage()),
+                error);
     }
 
     /** Replaces unreadable sectors by zeros, which then count as damage. Each original file is kept under another path. */

@@ -159,6 +159,19 @@ class MemberStorageTest {
                 .isEqualTo(MemberState.Integrity.UNVERIFIED);
     }
 
+    @Test
+    void unreadableRecordWithACopyDoesNotPreventTheStart() throws IOException {
+        assertThat(layout.getGenerationFile()).exists();
+        UnreadableFiles.Opener opener = file -> file.equals(layout.getGenerationFile())
+                ? createFailingSource(new byte[1], 0)
+                : FileByteSource.open(file);
+
+        assertThat(MemberStorage.openStorage(group.createOptions(0), false, opener)
+                        .getState()
+                        .integrity())
+                .isEqualTo(MemberState.Integrity.UNVERIFIED);
+    }
+
     private static ByteSource createFailingSource(byte[] contents, long unreadablePosition) {
         return new ByteSource() {
             @Override

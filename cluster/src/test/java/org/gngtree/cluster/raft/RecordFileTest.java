@@ -1,6 +1,7 @@
 package org.gngtree.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,5 +29,29 @@ class RecordFileTest {
         Files.write(record.file(), new byte[9]);
 
         assertThat(record.readValue()).contains(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"position", "position.copy"})
+    void unreadableFileIsRewrittenUnlessTheOtherIsDamaged(String name) throws IOException {
+        RecordFile<LogPosition> record = new RecordFile<>(directory.resolve("position"), LogPosition.class);
+        LogPosition expected = new LogPosition(3, 7);
+        record.writeValue(expected);
+        Path file = directory.resolve(name);
+        makeUnreadable(file);
+
+        assertThat(record.readValue()).contains(expected);
+        assertThat(file).isRegularFile();
+
+        Files.write(record.file(), new byte[9]);
+        Files.write(directory.resolve("position.copy"), new byte[9]);
+        makeUnreadable(file);
+        assertThatThrownBy(record::readValue).hasMessageContaining("cannot read " + file);
+    }
+
+    /** Reading a link to a directory fails, but a rename replaces it. */
+    private void makeUnreadable(Path file) throws IOException {
+        Files.delete(file);
+        Files.createSymbolicLink(file, directory);
     }
 }

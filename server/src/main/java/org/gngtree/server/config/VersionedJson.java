@@ -1,6 +1,7 @@
 package org.gngtree.server.config;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gngtree.api.ApiJson;
@@ -21,7 +22,7 @@ public final class VersionedJson {
     /** Checks the version before the other fields, which another version may define differently. */
     public static <T> T readFile(Path file, Class<T> type, int expectedVersion) throws IOException {
         try {
-            JsonNode document = MAPPER.readTree(Files.readAllBytes(file));
+            JsonNode document = MAPPER.readTree(readBytes(file));
             JsonNode version = document.path("format_version");
             if (!version.isInt()) {
                 throw new IOException(file + " is invalid: it has no integer field 'format_version'");
@@ -33,6 +34,17 @@ public final class VersionedJson {
             return MAPPER.treeToValue(document, type);
         } catch (JacksonException exception) {
             throw new IOException(file + " is invalid: " + JsonErrors.describeError(exception), exception);
+        }
+    }
+
+    /** Only a {@link FileSystemException} names its file. */
+    private static byte[] readBytes(Path file) throws IOException {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException error) {
+            throw error instanceof FileSystemException
+                    ? error
+                    : new IOException("cannot read " + file + ": " + error.getMessage(), error);
         }
     }
 
