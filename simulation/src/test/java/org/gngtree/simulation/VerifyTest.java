@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.VerifyReport;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
+import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedDisk;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.gngtree.simulation.workload.DatasetClient;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +72,61 @@ class VerifyTest {
                 assertThat(verifyVersion().damagedCacheFiles()).hasSameSizeAs(rowFileNames);
             }
         });
+    }
+
+    @ParameterizedTest(name = "{0} damaged replicas")
+    @ValueSource(ints = {1, 3})
+    void checksUnindexedInputUnlessAVersionIsNamed(int damagedCount) {
+        scripted.runUnchecked(() -> {
+            Blob chunk = importUnindexedChunk();
+            scripted.listHolders(chunk).subList(0, damagedCount).forEach(holder -> corruptFile(holder, chunk.name()));
+
+            VerifyReport report = verifyDataset(null);
+
+            assertThat(report.damagedReplicas()).hasSize(damagedCount).allMatch(name -> name.startsWith(chunk.name()));
+            assertThat(report.problems()).hasSize(damagedCount / 3).allMatch(problem -> problem.contains(chunk.name()));
+            assertThat(verifyDataset(1L).valid()).isTrue();
+        });
+    }
+
+    @Test
+    void ignoresAnUnindexedFileThatIsRemovedMeanwhile() {
+        scripted.runUnchecked(() -> {
+            importUnindexedChunk();
+            long fileId = scripted.cluster
+                    .getCommittedCatalog()
+                    .requireDataset(scripted.dataset.getName())
+                    .input()
+                    .lastFileId();
+            scripted.cluster.getNetwork().delayCalls(_ -> true, "verify.files", Duration.ofSeconds(60));
+            CompletableFuture<Void> verification = scripted.client.startTask(() -> {
+                VerifyReport report = verifyDataset(null);
+                assertThat(report.problems()).isEmpty();
+                assertThat(report.hasAllReplicas()).isTrue();
+            });
+            scripted.client.sleep(Duration.ofSeconds(1));
+
+            scripted.client.callWithRetries("remove", api -> api.removeFile(scripted.dataset.getName(), fileId));
+
+            verification.join();
+        });
+    }
+
+    private Blob importUnindexedChunk() {
+        scripted.importer.uploadFiles(1000, true);
+        scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+        scripted.importer.uploadFiles(10, true);
+        Catalog catalog = scripted.cluster.getCommittedCatalog();
+        return catalog.requireBlob(catalog.requireDataset(scripted.dataset.getName())
+                .input()
+                .findChunk(1000)
+                .blobName());
+    }
+
+    private VerifyReport verifyDataset(@Nullable Long version) {
+        return scripted.client.callNode(
+                scripted.cluster.getNode("coordinator-0"),
+                api -> api.verifyVersion(scripted.dataset.getName(), version));
     }
 
     @Test
@@ -185,8 +243,7 @@ class VerifyTest {
     }
 
     private VerifyReport verifyVersion() {
-        return scripted.client.callNode(
-                scripted.cluster.getNode("coordinator-0"), api -> api.verifyVersion(scripted.dataset.getName(), null));
+        return verifyDataset(null);
     }
 
     private static void corruptFile(SimulatedNode node, String name) {

@@ -51,7 +51,7 @@ final class ReplicaSurvey {
         Map<String, Map<String, State>> replies = callWorkers(blobs);
         replies.forEach((worker, states) -> states.keySet().stream()
                 .filter(name -> BlobKind.fromName(name).getReplication() == BlobKind.Replication.LOCAL_CACHE)
-                .forEach(name -> damagedCacheFiles.add(name + " on " + worker)));
+                .forEach(name -> damagedCacheFiles.add(describeReplica(name, worker))));
         Catalog latest = replies.values().stream().allMatch(Map::isEmpty)
                 ? node.getCatalog()
                 : node.catalogClient().readLatest();
@@ -77,6 +77,18 @@ final class ReplicaSurvey {
         }
     }
 
+    void removeFindings(Blob blob) {
+        usableReplicas.remove(blob.name());
+        for (String worker : blob.replicas()) {
+            damagedReplicas.remove(describeReplica(blob.name(), worker));
+            pendingReplicas.remove(describeReplica(blob.name(), worker));
+        }
+    }
+
+    private static String describeReplica(String name, String worker) {
+        return name + " on " + worker;
+    }
+
     private void recordFindings(Blob blob, Map<String, State> failures, Set<String> checkedWorkers) {
         List<String> usable = blob.replicas().stream()
                 .filter(worker -> !failures.containsKey(worker))
@@ -91,7 +103,7 @@ final class ReplicaSurvey {
         }
         usableReplicas.put(blob.name(), usable);
         failures.forEach((worker, state) ->
-                (state == State.DAMAGED ? damagedReplicas : pendingReplicas).add(blob.name() + " on " + worker));
+                (state == State.DAMAGED ? damagedReplicas : pendingReplicas).add(describeReplica(blob.name(), worker)));
     }
 
     /** The workers hold unequal amounts of data, so the duration of one call says nothing about another. */

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -65,7 +67,7 @@ public final class VersionVerifier {
         node.rpc().registerHandler(SUM_INPUT, this::sumLocalInput);
     }
 
-    /** Verifies version {@code number} of {@code datasetName}, or its latest version. */
+    /** Verifies version {@code number} of {@code datasetName}, or its latest version and the input that this lacks. */
     public VerifyReport verifyVersion(String datasetName, @Nullable Long number) {
         return CancellableOperations.runOperation(node, CANCEL, operation -> runChecks(operation, datasetName, number));
     }
@@ -126,6 +128,9 @@ public final class VersionVerifier {
             problems.add("the tree has digest " + manifest.getTreeDigest() + ", but the catalog records "
                     + version.treeDigest());
         }
+        if (number == null) {
+            problems.addAll(checkUnindexedInput(catalog, dataset, survey));
+        }
         // Files of a version that was retired in the meantime are legitimately gone.
         if (!problems.isEmpty()) {
             node.catalogClient().readLatest().requireDataset(datasetName).requireVersion(version.number());
@@ -142,6 +147,28 @@ public final class VersionVerifier {
                 List.copyOf(survey.pendingReplicas),
                 List.copyOf(survey.damagedCacheFiles),
                 List.copyOf(survey.uncheckedWorkers));
+    }
+
+    /** Extends {@code survey} to the input of a future build, and returns the problems of the added files. */
+    private List<String> checkUnindexedInput(Catalog catalog, Dataset dataset, ReplicaSurvey survey) {
+        Set<String> versionNames = Set.copyOf(survey.usableReplicas.keySet());
+        List<String> names = dataset.input().listChunks(catalog.lastId() + 1).stream()
+                .flatMap(chunk -> chunk.listBlobNames().stream())
+                .filter(name -> !versionNames.contains(name))
+                .toList();
+        if (names.isEmpty()) {
+            return List.of();
+        }
+        survey.checkReplicas(names.stream().map(catalog::requireBlob).toList());
+        // No version keeps these files if they are removed in the meantime.
+        Catalog latest = node.getCatalog();
+        names.stream()
+                .filter(name -> !latest.blobs().containsKey(name))
+                .map(catalog::requireBlob)
+                .forEach(survey::removeFindings);
+        Map<String, List<String>> usableReplicas = new TreeMap<>(survey.usableReplicas);
+        usableReplicas.keySet().removeAll(versionNames);
+        return describeLostFiles(usableReplicas);
     }
 
     private static List<String> summarizeProblems(List<String> problems) {
