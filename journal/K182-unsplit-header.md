@@ -8,7 +8,7 @@ between spaces, which `numpy.savetxt` writes if only its `header` has commas.
 **Cause.** Such a line is taken for a title, and files without names are read by position.
 
 **Fix.** `TitleOrderCheck` refuses a file if a line above its rows has the same words, in another order, as such a line or the column names of another file of the command,
-of the dataset's first file, or of the dataset. Files with an uncommented header are exempt. No accepted file is read differently.
+of the dataset's first file, or of the dataset. Beside an uncommented header, only lines with one name per column are compared. No accepted file is read differently.
 
 **Rejected.** Splitting the line at other separators, or into equal groups of words. Titles would become names, so that `# scan in Oslo` and `# scan in Bergen` are refused.
 
@@ -33,6 +33,22 @@ taken for a header of numbers, as `400 500` must be below a title. These are lis
 
 **Rejected.** Ignoring every line with `=` would store `# col1=y, col2=x` swapped. Ignoring titles beside a commented header would do so where that header is a line of units.
 
-**What remains.** Other swapped values, as in `# Subject A, condition B`, need `--header=false`.
+Titles are also ignored beside a commented header of distinct names that cannot be free text: `# x y`, `# d0 d1` or `# height,width`. Any reordering shows in those names.
 
-**Tests.** `TitleOrderTest.acceptsOtherTitles`. `acceptsSwappedWordsAboveACommentedHeader` is expected to fail.
+**What remains.** `# Subject A, condition B` above `# height width`, or above no header, needs `--header=false` if another file swaps its words. It has the form of `# sensor A, sensor B` above `# checked twice`.
+
+**Tests.** `TitleOrderTest`, in which `acceptsSwappedWordsAboveACommentOfWords` is expected to fail.
+
+## Three gaps
+
+**Found by** an independent model tester (clients). **Fixed.** Each stored a later file swapped, with status 0.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The command has a label column or an ignored one that the first file lacks | The first file was read with the command's options, and counted as gone | It is also read without them |
+| `# 1=NO, 2=NO2` | Nitric oxide counted as a Boolean value | Only `no` and `No` do |
+| With `--skip-imported`, the first file is a matrix or is gone | Only the first file's titles were compared | So are those of the oldest skipped CSV file |
+
+**What remains.** A first file that can be read only with its own column options counts as gone, since they are not recorded.
+
+**Tests.** `TitleOrderTest` and `TitleOrderIT`, in which `comparesFirstFileThatNeedsAnOption` is expected to fail.

@@ -10,6 +10,9 @@ its first line, its commas or its columns mean. Each fix refuses on further evid
 | `height_mm,width_mm` was read by position into `width,height` | `ColumnOrder`: a word that identifies one column in both lists, at different indexes | Names without a common word, such as translations |
 | `0,34 / 1,25 / 2,5` became two integers | Nothing new | These bytes are also a valid file of two integer columns. Longer files of two decimals contain a line like `1,05` and were refused already |
 
+The [comparison with 0.3.0](import-compatibility.md) found two more, with expected failures in `OrdinaryTextTest`. The title `,Results` above two headerless columns equals pandas'
+header for one column and an index. Between spaces, an unquoted column that is always empty equals alignment; with an unnamed index, or as the label, it shifts the other columns.
+
 **Rejected.** Refusing all unrelated names, because files of one dataset often have `0,1,2` and `x,y,z`. Refusing integers that are far from 0, because
 years and pressures are too.
 

@@ -19,15 +19,17 @@ until `--vector-column` names the columns. Comments, space-separated lines and t
 [K124](K124-unrecorded-names.md) limits that.
 
 **What remains.** In the first file of a dataset, a comment below a commented header, or a line below a space-separated one, can replace it if it has one word per column and no units.
-Its rows are right, but a later file with another column order is read by position.
+Its rows are right. A later file with another column order is refused while the first file is at hand, and otherwise read by position, as queries are.
 
 | Attempt | Result |
 |---|---|
 | Prefer single letters, or one word with numbers, as in `x y` and `dim_0 dim_1` | Kept. It does not help `# height width` above `# checked twice` |
 | Refuse two such lines, as in comma-separated text | Built. It refused `numpy.savetxt(header="Glass spectra\nheight width")`, which release 0.3.0 reads rightly |
+| Compare the line that was not selected with that of the first file, as [K182](K182-unsplit-header.md) does for titles | Kept, for files without a label column. It also covers `Glass,Oslo` above `m,s`, and a heading below the header. An import of files with such a line, also one of units, reads the start of the first file |
 
 These two files differ only in the meaning of their words, so no rule on their form finds both headers. Recording both lines as alternative names would protect later files
 without deciding. That changes the names in the catalog, the API, the query files and the Python client, and was not built.
 
 **Tests.** In `TextRowsTest`: `findsTheHeaderAmongTitlesUnitsAndComments`, `namesOfTheDatasetIdentifyTheHeader` and `refusesTextWithTheCause`.
 `prefersSystematicNamesToFreeText` covers the preference, and `findsCommentedHeaderAboveAnotherComment` is expected to fail.
+`TitleOrderTest.refusesReorderedLineThatWasNotTakenForTheHeader` and `TitleOrderIT` cover the comparison.

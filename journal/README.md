@@ -51,6 +51,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [failover](failover.md) | What a lost worker costs queries and builds |
 | | [http-overhead](http-overhead.md) | The HTTP server on one core |
 | Data | [input-formats](input-formats.md) | Readers and repeatable imports |
+| | [import-compatibility](import-compatibility.md) | Which files of release 0.3.0 stay refused |
 | | [input-snapshots](input-snapshots.md) | Labels and removed files |
 | | [file-identity](file-identity.md) | Content digests, remembered removals and stalled sources |
 | | [small-files](small-files.md) | The cost of a file in a build |

@@ -35,6 +35,9 @@ def test_reads_joined_levels_into_axes_named_by_the_first_level() -> None:
         (("PC1", "PC2"), ["PC 1", "PC 2"]),
         (("x_1 (mm)", "x_2 (mm)"), ["x_1", "x_2"]),
         (("400nm", "500nm"), ["400 nm", "500 nm"]),
+        (("400.0", "500.0"), ["400", "500"]),
+        (("X400", "X500"), ["400 nm", "500 nm"]),
+        (("f01", "f02"), ["f1", "f2"]),
         (("XPos", "YPos"), ["x", "y"]),
     ],
 )

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 _WORD = re.compile(r"[^\W\d_][^\W_]*")
 _WORD_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=[^\W\d_])")
 _NUMBER_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=\d)")
+_NUMBER = re.compile(r"[0-9]+(?:[.,][0-9]+)?")
 _LEADING_NUMBER = re.compile(r"^(\d+)[ _]?([^\W\d_]+)")
 
 
@@ -111,7 +112,7 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
         return None
     relation = "share only some names with"
     if set(keys).isdisjoint(axis_keys):
-        if not _has_displaced_name(column_names, axis_names):
+        if not (_has_displaced_name(column_names, axis_names) or _has_permuted_numbers(column_names, axis_names)):
             return None
         relation = "resemble, in another order,"
     raise ValueError(
@@ -139,6 +140,16 @@ def _has_displaced_name(names: Sequence[str], axis_names: Sequence[str]) -> bool
         ):
             return True
     return False
+
+
+def _has_permuted_numbers(names: Sequence[str], axis_names: Sequence[str]) -> bool:
+    """Compares numbers by value, so X400 matches 400.0. All must match, since V1, V2 can stand for 0, 1."""
+    numbers, axis_numbers = _list_numbers(names), _list_numbers(axis_names)
+    return numbers != axis_numbers and len(set(numbers)) == len(numbers) and sorted(numbers) == sorted(axis_numbers)
+
+
+def _list_numbers(names: Sequence[str]) -> list[tuple[float, ...]]:
+    return [tuple(float(text.replace(",", ".")) for text in texts) for texts in map(_NUMBER.findall, names) if texts]
 
 
 def _list_notations(names: Sequence[str]) -> list[Sequence[str]]:

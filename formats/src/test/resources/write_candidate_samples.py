@@ -31,6 +31,9 @@ np.savez_compressed("samples/candidates-empty-first.npz", box=BOXES, other=other
 table = pa.table({"name": ["a (1)", "b"], "other": [None, "[0.5, 0.25]"], "box": BOXES.tolist()})
 pq.write_table(table, "samples/candidates-text.parquet", store_schema=False)
 
+table = pa.table({"text": ["Results", "0.5 1.25 2.5"], "box": BOXES.tolist()})
+pq.write_table(table, "samples/candidates-prose.parquet", store_schema=False)
+
 table = pa.table({"other": pa.array([None, "[0.5, 0.25]"], pa.json_()), "box": BOXES.tolist()})
 pq.write_table(table, "samples/candidates-json.parquet", store_schema=False)
 

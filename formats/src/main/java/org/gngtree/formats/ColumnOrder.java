@@ -30,6 +30,7 @@ public enum ColumnOrder {
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{L})");
     private static final Pattern NUMBER_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{N})");
 
+    private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
     private static final Pattern LEADING_NUMBER = Pattern.compile("^(\\d+)[ _]?(\\p{L}+)");
 
     public static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
@@ -40,7 +41,9 @@ public enum ColumnOrder {
             return POSITIONAL;
         }
         if (Collections.disjoint(keySet, axisKeys)) {
-            return hasDisplacedName(names, axisNames) ? OVERLAPPING : POSITIONAL;
+            return hasDisplacedName(names, axisNames) || hasPermutedNumbers(names, axisNames)
+                    ? OVERLAPPING
+                    : POSITIONAL;
         }
         // Names such as Co and CO differ only in letter case, so the exact spelling is compared first.
         if (isPermutation(names, axisNames)) {
@@ -89,6 +92,25 @@ public enum ColumnOrder {
             return hasDisplacedWord(words, axisWords)
                     || hasDisplacedWord(retainCommonWords(words, axisWords), retainCommonWords(axisWords, words));
         });
+    }
+
+    /** Compares numbers by value, so {@code X400} matches {@code 400.0}. All must match, since {@code V1,V2} can stand for {@code 0,1}. */
+    private static boolean hasPermutedNumbers(List<String> names, List<String> axisNames) {
+        List<String> numbers = listNumbers(names);
+        List<String> axisNumbers = listNumbers(axisNames);
+        return !numbers.equals(axisNumbers) && isPermutation(numbers, axisNumbers);
+    }
+
+    /** Returns a canonical text of the numbers in each of the {@code names} that has any. */
+    private static List<String> listNumbers(List<String> names) {
+        return names.stream()
+                .map(name -> NUMBER.matcher(name)
+                        .results()
+                        .map(match ->
+                                Double.toString(Double.parseDouble(match.group().replace(',', '.'))))
+                        .collect(Collectors.joining(" ")))
+                .filter(numbers -> !numbers.isEmpty())
+                .toList();
     }
 
     private static Set<String> splitWords(String name) {

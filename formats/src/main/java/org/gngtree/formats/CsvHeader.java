@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 
 /** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
 final class CsvHeader {
-    /** A metric or other common unit with an optional exponent. */
+    /** A metric or other common unit with an optional exponent. {@code Mg} is magnesium. */
     private static final String UNIT_SYMBOL =
-            "([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
+            "(?!Mg)([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
                     + "|h|\u00b0 ?[CF]?|((wt|at|vol|mol)\\.? ?)?%"
                     + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?"
                     + "|rpm|mmHg|atm|torr|dBm|ppb|cps|deg ?[CF]|hertz|celsius|kelvin|percent|inch(es)?"
@@ -110,13 +110,15 @@ final class CsvHeader {
         List<Integer> lastBlock =
                 preferMatches(uncommented, index -> isFreeText || !sample.hasBlankLineBetween(index, lastIndex));
         remaining = withoutUnits.stream().filter(lastBlock::contains).toList();
+        int valuesIndex = sample.findFirstValues();
         if (remaining.isEmpty()) {
             // A commented or detached header above units has the form of a title above names such as L, A and B.
-            if (columnCount > 1) {
+            if (columnCount > 1 && !withoutUnits.stream().allMatch(index -> sample.isMetadata(index, valuesIndex))) {
                 throw createAmbiguityError(location, sample, withoutUnits.getLast(), lastIndex);
             }
             return lastIndex;
         }
+        remaining = preferMatches(remaining, index -> index == lastIndex || !sample.isMetadata(index, valuesIndex));
         // Spaces, comments and single columns hold free text, which usually precedes the header.
         if (remaining.size() > 1 && columnCount > 1 && !isFreeText) {
             throw createAmbiguityError(location, sample, remaining.getFirst(), remaining.getLast());
@@ -171,7 +173,7 @@ final class CsvHeader {
     }
 
     /** Free text consists neither of single letters nor of one word with different numbers, as {@code dim_0 dim_1} does. */
-    private static boolean areSystematicNames(List<String> names) {
+    static boolean areSystematicNames(List<String> names) {
         return names.size() > 1
                 && !resemblesUnits(names)
                 && (names.stream().allMatch(name -> name.matches("\\p{L}"))

@@ -42,7 +42,7 @@ record CsvLayout(
         List<List<String>> sample = csvSample.records();
         int valuesIndex = csvSample.findFirstValues();
         if (separator == ',' && options.hasDecimalComma() == null && valuesIndex < sample.size()) {
-            checkSingleColumn(location, sample, valuesIndex);
+            checkSingleColumn(location, csvSample, valuesIndex);
         }
         Optional<HeaderLevels> levels = HeaderLevels.findLevels(csvSample, valuesIndex, options);
         int headerIndex =
@@ -108,7 +108,9 @@ record CsvLayout(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         }
         if (headerIndex >= 0) {
-            SkippedLineCheck.checkHeader(location, headerNames, columns.vectorIndexes(), options);
+            if (SkippedLineCheck.canBeFirstRow(csvSample, headerIndex, firstRow)) {
+                SkippedLineCheck.checkHeader(location, headerNames, columns.vectorIndexes(), options);
+            }
             SkippedLineCheck.checkUnits(location, csvSample, headerIndex + 1, firstRowIndex, columns.vectorIndexes());
         }
         HeaderLevels.checkRepeatedNames(location, csvSample, headerIndex, names, columns.vectorIndexes());
@@ -140,18 +142,21 @@ record CsvLayout(
     }
 
     /** Refuses two columns of integers if anything suggests one column with decimal commas. */
-    private static void checkSingleColumn(String location, List<List<String>> sample, int valuesIndex)
+    private static void checkSingleColumn(String location, CsvSample csvSample, int valuesIndex)
             throws InvalidVectorFileException {
+        List<List<String>> sample = csvSample.records();
         List<String> lines = sample.stream()
                 .skip(valuesIndex)
                 .map(fields -> String.join(",", fields))
                 .toList();
         List<String> previous = valuesIndex == 0 ? List.of() : sample.get(valuesIndex - 1);
-        if (previous.size() > 1 || !lines.stream().allMatch(SPLIT_NUMBER.asMatchPredicate())) {
+        boolean followsComma = valuesIndex > 0 && csvSample.writtenFieldCounts().get(valuesIndex - 1) > 1;
+        if ((followsComma && (csvSample.isComment(valuesIndex - 1) || !csvSample.resemblesSentence(valuesIndex - 1)))
+                || csvSample.writtenFieldCounts().get(valuesIndex) > 2
+                || !lines.stream().allMatch(SPLIT_NUMBER.asMatchPredicate())) {
             return;
         }
-        boolean hasSingleName =
-                previous.size() == 1 && !CsvRecords.startsWithCommentMark(previous) && !previous.contains("sep=");
+        boolean hasSingleName = previous.size() == 1 && !CsvRecords.startsWithCommentMark(previous);
         if (hasSingleName
                 || lines.stream().anyMatch(SPLIT_FRACTION.asMatchPredicate())
                 || (lines.size() > 1 && lines.stream().allMatch(line -> line.startsWith("0,")))) {

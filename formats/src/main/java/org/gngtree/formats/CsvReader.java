@@ -6,7 +6,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -25,6 +27,7 @@ final class CsvReader extends RecordReader {
     private final TruncationCheck truncationCheck;
     private final boolean checksQuotedLines;
     private final int[] otherCandidates;
+    private final Map<Integer, TextListDetector> listDetectors = new HashMap<>();
 
     private final BitSet vectorColumns = new BitSet();
 
@@ -33,9 +36,9 @@ final class CsvReader extends RecordReader {
     private List<String> firstWrittenFields = List.of();
     private long recordCount;
 
-    private CsvReader(InputFile input, CsvLayout layout, List<String> titles, ReadOptions options) throws IOException {
+    private CsvReader(InputFile input, CsvLayout layout, CsvSample sample, ReadOptions options) throws IOException {
         super(input.getLocation());
-        this.titles = titles;
+        titles = TitleOrderCheck.listTitles(sample, layout, options);
         this.layout = layout;
         setColumns(layout.columns());
         otherCandidates = layout.columns().listOtherCandidates(layout.columnNames(), options);
@@ -45,7 +48,7 @@ final class CsvReader extends RecordReader {
         truncationCheck = new TruncationCheck(location, layout);
         records =
                 new CsvRecords(truncationCheck.observeStream(TextInput.openStream(input)), layout.separator(), options);
-        skippedLineCheck = new SkippedLineCheck(location, layout, records);
+        skippedLineCheck = new SkippedLineCheck(location, layout, sample, records);
     }
 
     static RowReader open(InputFile input, ReadOptions options) throws IOException {
@@ -53,9 +56,7 @@ final class CsvReader extends RecordReader {
         CsvSample sample = CsvSample.readSample(input, options);
         Optional<CsvLayout> layout = CsvLayout.detectLayout(location, sample, options);
         if (layout.isPresent()) {
-            return new CsvReader(
-                            input, layout.get(), TitleOrderCheck.listTitles(sample, layout.get(), options), options)
-                    .readFirstRow();
+            return new CsvReader(input, layout.get(), sample, options).readFirstRow();
         }
         if (sample.records().isEmpty() && !TextInput.isPartitionFile(location)) {
             throw new InvalidVectorFileException(location, "has no rows");
@@ -81,7 +82,13 @@ final class CsvReader extends RecordReader {
         }
         int[] vectorIndexes = layout.columns().vectorIndexes();
         int columnCount = layout.columnNames().size();
-        if (fields.size() > columnCount || Arrays.stream(vectorIndexes).anyMatch(index -> index >= fields.size())) {
+        if (fields.size() < columnCount
+                && layout.separator() != ' '
+                && records.getWrittenFields().size() >= columnCount) {
+            fields = records.getWrittenFields().subList(0, columnCount);
+        }
+        int fieldCount = fields.size();
+        if (fieldCount > columnCount || Arrays.stream(vectorIndexes).anyMatch(index -> index >= fieldCount)) {
             throw createRowError("has " + fields.size() + " fields, but the file has " + columnCount
                     + " columns: the row has another dimension, is truncated or is not data");
         }
@@ -135,7 +142,9 @@ final class CsvReader extends RecordReader {
         for (int index : otherCandidates) {
             String field = index < fields.size() ? CsvRecords.stripField(fields.get(index)) : "";
             String name = layout.columnNames().get(index);
-            TextList list = TextList.parseText(field);
+            TextList list = listDetectors
+                    .computeIfAbsent(index, _ -> new TextListDetector())
+                    .parseCell(field);
             if (list.length() > 0 && field.startsWith("[") && !startsWithText(index)) {
                 throw createAmbiguityError(name);
             }
@@ -146,7 +155,7 @@ final class CsvReader extends RecordReader {
     /** A column of free text can have a cell that resembles a list, such as a citation. */
     private boolean startsWithText(int columnIndex) {
         String field = columnIndex < firstFields.size() ? CsvRecords.stripField(firstFields.get(columnIndex)) : "";
-        return !field.startsWith("[") && !DecimalNumbers.isValue(field) && !DecimalNumbers.isPlaceholder(field);
+        return TextListDetector.isFreeText(field);
     }
 
     /** Returns the fields of the next row, or an empty list at the end. */

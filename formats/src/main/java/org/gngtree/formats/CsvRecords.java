@@ -10,12 +10,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The records of delimited text that have at least one non-blank field. */
 final class CsvRecords implements Closeable {
@@ -33,8 +35,8 @@ final class CsvRecords implements Closeable {
     private final char separator;
     private final Map<Integer, Long> blankLinesByFieldCount = new HashMap<>();
     private final Set<String> malformedFields = new HashSet<>();
+    private final BitSet quotedFields = new BitSet();
     private List<String> writtenFields = List.of();
-    private long lastQuotedLine;
     private long lineNumber;
 
     CsvRecords(InputStream input, char separator, ReadOptions options) throws IOException {
@@ -49,7 +51,7 @@ final class CsvRecords implements Closeable {
         FieldModifier quoteObserver = new FieldModifier() {
             @Override
             public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
-                lastQuotedLine = isQuoted ? startingLineNumber : lastQuotedLine;
+                quotedFields.set(fieldIndex, isQuoted);
                 if (field.indexOf(MALFORMED_MARK) < 0) {
                     return field;
                 }
@@ -101,12 +103,15 @@ final class CsvRecords implements Closeable {
     List<String> readRecord() {
         blankLinesByFieldCount.clear();
         malformedFields.clear();
-        while (records.hasNext()) {
+        for (quotedFields.clear(); records.hasNext(); quotedFields.clear()) {
             CsvRecord next = records.next();
             lineNumber = next.getStartingLineNumber();
             writtenFields = next.getFields();
             List<String> fields = separator == ' '
-                    ? writtenFields.stream().filter(field -> !field.isEmpty()).toList()
+                    ? IntStream.range(0, writtenFields.size())
+                            .filter(index -> !writtenFields.get(index).isEmpty() || quotedFields.get(index))
+                            .mapToObj(writtenFields::get)
+                            .toList()
                     : writtenFields;
             int fieldCount = fields.size();
             while (fieldCount > 0 && stripField(fields.get(fieldCount - 1)).isEmpty()) {
@@ -136,7 +141,7 @@ final class CsvRecords implements Closeable {
 
     /** Returns whether the last record has a field in quotes. */
     boolean hasQuotedField() {
-        return lastQuotedLine == lineNumber;
+        return !quotedFields.isEmpty();
     }
 
     /** Returns whether {@code field} of the last record had bytes that are invalid in the file's encoding. */

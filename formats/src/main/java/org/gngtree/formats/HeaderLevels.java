@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -103,7 +104,10 @@ record HeaderLevels(List<String> names, int lastIndex) {
                                 .filter(name -> !name.isEmpty())
                                 .collect(Collectors.joining(".")))
                 .toList();
-        return CsvHeader.hasDistinctNames(names)
+        boolean hasDistinguishingUnits = levels.size() == 2
+                && CsvHeader.hasUnit(levels.getLast())
+                && Set.copyOf(names).size() > Set.copyOf(firstLevel).size();
+        return CsvHeader.hasDistinctNames(names) || hasDistinguishingUnits
                 ? renameSelectedColumns(names, firstLevel, indexNames.isEmpty() ? levels.getLast() : List.of(), options)
                         .map(renamed -> new HeaderLevels(renamed, lastIndex))
                 : Optional.empty();
@@ -132,7 +136,11 @@ record HeaderLevels(List<String> names, int lastIndex) {
                     || (index < headerIndex && !line.getFirst().isEmpty());
             // A record omits the empty fields of its last merged cell.
             boolean isLevel = (line.size() == names.size() || line.contains("")) && !CsvHeader.hasDistinctNames(line);
-            if (index == headerIndex || (isFreeText && !isLevel)) {
+            // If that line holds two merged cells, swapping them changes the names, unless all are equal.
+            boolean isPageHeading = index < headerIndex
+                    && sample.isPageHeading(index, valuesIndex)
+                    && names.stream().filter(name -> !name.isEmpty()).distinct().count() > 1;
+            if (index == headerIndex || (isFreeText && !isLevel) || isPageHeading) {
                 continue;
             }
             Map<String, String> fieldsByName = new HashMap<>();
@@ -172,7 +180,7 @@ record HeaderLevels(List<String> names, int lastIndex) {
                 && lines.stream().skip(1).noneMatch(CsvHeader::hasUnit);
     }
 
-    /** Each level has text where the first one repeats a name. Any other line holds units, or is a row without values. */
+    /** Each level has text where the first one repeats a name. A line with a placeholder and no units is a row without values. */
     private static boolean areLevels(List<List<String>> lines) {
         List<String> firstLine = lines.getFirst();
         List<Integer> repeatedColumns = IntStream.range(0, firstLine.size())
@@ -188,6 +196,10 @@ record HeaderLevels(List<String> names, int lastIndex) {
                         .allMatch(line -> repeatedColumns.stream()
                                 .anyMatch(column -> !getField(line, column).isEmpty()))
                 && lines.stream()
+                        .filter(line -> line.equals(firstLine)
+                                || !CsvHeader.hasUnit(repeatedColumns.stream()
+                                        .map(column -> getField(line, column))
+                                        .toList()))
                         .flatMap(List::stream)
                         .noneMatch(name -> !name.isEmpty() && DecimalNumbers.isPlaceholder(name));
     }

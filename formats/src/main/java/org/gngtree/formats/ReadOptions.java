@@ -88,6 +88,21 @@ public record ReadOptions(
         return withOrder(columnOrder, /* isFileOrderKept= */ true);
     }
 
+    public ReadOptions withDefaultColumns() {
+        return new ReadOptions(
+                List.of(),
+                List.of(),
+                null,
+                hasHeader,
+                hasDecimalComma,
+                hasQuotes,
+                normalizes,
+                allowsRounding,
+                allowsIntegerColumns,
+                columnOrder,
+                keepsFileOrder);
+    }
+
     private ReadOptions withOrder(List<String> names, boolean isFileOrderKept) {
         return new ReadOptions(
                 vectorColumns,

@@ -24,18 +24,31 @@ final class SkippedLineCheck {
     private final CsvLayout layout;
     private final CsvRecords records;
     private final int columnCount;
+    private final boolean hasLabelsWithCommentMark;
 
     /** Data frames write neither titles nor margins, and fill their index column in a row of nulls too. */
     private boolean canHaveNullRows;
 
     private @Nullable Long nullRowLine;
 
-    SkippedLineCheck(String location, CsvLayout layout, CsvRecords records) {
+    SkippedLineCheck(String location, CsvLayout layout, CsvSample sample, CsvRecords records) {
         this.location = location;
         this.layout = layout;
         this.records = records;
         columnCount = layout.columnNames().size();
         canHaveNullRows = !layout.columnNames().getFirst().isEmpty();
+        hasLabelsWithCommentMark = sample.records().stream()
+                .skip(layout.preambleRecordCount())
+                .anyMatch(fields -> fields.size() > 1 && CsvRecords.startsWithCommentMark(fields));
+    }
+
+    /** A comment, a line without the row index that {@code firstRow} has, and a line above units are no rows. */
+    static boolean canBeFirstRow(CsvSample sample, int headerIndex, List<String> firstRow) {
+        List<String> nextLine = sample.getNames(headerIndex + 1);
+        return !sample.isComment(headerIndex)
+                && (!sample.records().get(headerIndex).getFirst().isEmpty()
+                        || !firstRow.getFirst().matches("[01]"))
+                && !(CsvHeader.areUnits(nextLine) && CsvHeader.hasUnit(nextLine));
     }
 
     /** Names such as {@code <2,<63} have the form of censored values, so an option or the dataset must confirm them. */
@@ -104,7 +117,18 @@ final class SkippedLineCheck {
         boolean hasText = recordIndex == layout.headerIndex()
                 ? !coordinates.stream().allMatch(DecimalNumbers::isPlaceholder)
                 : coordinates.stream().anyMatch(SkippedLineCheck::isText);
-        if (canBeRow && !endsLevels && !hasText && !isDimensionlessUnits(fields)) {
+        // A spreadsheet pads a comment with separators.
+        boolean isPaddedComment = hasAllFields
+                && fields.size() < columnCount
+                && layout.separator() != ' '
+                && CsvRecords.isComment(fields, layout.separator())
+                && !hasLabelsWithCommentMark;
+        if (canBeRow
+                && !endsLevels
+                && !hasText
+                && !isPaddedComment
+                && !isDimensionlessUnits(fields)
+                && !isIndentedUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),
@@ -112,7 +136,7 @@ final class SkippedLineCheck {
         }
         boolean isTitle =
                 !isComment && recordIndex != layout.headerIndex() && (fields.size() != columnCount || columnCount == 1);
-        if (isTitle || records.getSkippedLines().containsKey(columnCount)) {
+        if (isTitle || isPaddedComment || records.getSkippedLines().containsKey(columnCount)) {
             canHaveNullRows = false;
         }
     }
@@ -141,8 +165,17 @@ final class SkippedLineCheck {
     private boolean isDimensionlessUnits(List<String> fields) {
         int labelIndex = layout.columns().labelIndex();
         return labelIndex >= 0
-                && (labelIndex >= fields.size() || fields.get(labelIndex).isBlank())
-                && fields.stream().map(CsvRecords::stripField).allMatch(field -> field.isEmpty() || field.equals("-"));
+                && IntStream.range(0, fields.size())
+                        .allMatch(index -> CsvRecords.stripField(fields.get(index))
+                                .matches(index == labelIndex ? "(?i)(units?)?" : "-?"));
+    }
+
+    /** Between spaces, the units of later columns become the first fields. A single letter can also be a label. */
+    private boolean isIndentedUnits(List<String> fields) {
+        return layout.separator() == ' '
+                && records.getWrittenFields().getFirst().isEmpty()
+                && fields.getFirst().length() > 1
+                && CsvHeader.hasUnit(fields);
     }
 
     private static List<String> getCoordinates(List<String> fields, int[] vectorIndexes) {

@@ -17,9 +17,9 @@ public final class TitleOrderCheck {
     /** A number counts only as the end of a name, as in {@code PC 1}, since those of a date change their order. */
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{N}]*+([ _]\\p{N}++)?");
 
-    /** A Boolean parameter, such as {@code clip=True}. Any other value can be a column name, as in {@code col1=x}. */
+    /** A Boolean parameter, such as {@code clip=True}. Any other value can be a column name, as in {@code col1=x} and {@code 1=NO}. */
     private static final Pattern BOOLEAN_PARAMETER =
-            Pattern.compile("(?iU)\\b\\w++\\s*+=\\s*+(true|false|yes|no|on|off)\\b");
+            Pattern.compile("(?iU)\\b\\w++\\s*+=\\s*+(true|false|yes|(?-i:[Nn]o)|on|off)\\b");
 
     private TitleOrderCheck() {}
 
@@ -44,17 +44,36 @@ public final class TitleOrderCheck {
         int[] indexes = layout.columns().vectorIndexes();
         if (!options.vectorColumns().isEmpty()
                 || Boolean.FALSE.equals(options.hasHeader())
-                || (layout.hasHeader() && !sample.isComment(layout.headerIndex()))
                 || IntStream.range(1, indexes.length).anyMatch(axis -> indexes[axis] < indexes[axis - 1])) {
             return List.of();
         }
         return IntStream.range(0, layout.preambleRecordCount())
-                .filter(index -> index != layout.headerIndex())
+                .filter(index -> index != layout.headerIndex() && canNameColumns(sample, layout, index))
                 .mapToObj(index -> String.join(" ", sample.records().get(index)))
                 .map(title -> BOOLEAN_PARAMETER.matcher(title).replaceAll(""))
                 .filter(title ->
                         indexes.length > 1 && WORD.matcher(title).results().count() >= indexes.length)
                 .toList();
+    }
+
+    /** Returns whether record {@code index} can be the real header, and the selected one a title, a remark or units. */
+    private static boolean canNameColumns(CsvSample sample, CsvLayout layout, int index) {
+        if (!layout.hasHeader()) {
+            return true;
+        }
+        List<String> names = layout.columns().vectorNames();
+        boolean hasDistinctNames = CsvHeader.hasDistinctNames(names);
+        if (layout.hasHeaderLevels() || (hasDistinctNames && CsvHeader.areSystematicNames(names))) {
+            return false;
+        }
+        if (sample.isComment(layout.headerIndex())) {
+            return !hasDistinctNames
+                    || sample.separator() == ' '
+                    || sample.spacedRecords().get(layout.headerIndex());
+        }
+        // An option that names the label column has identified the header.
+        return layout.columns().labelIndex() < 0
+                && sample.getNames(index).size() == layout.columnNames().size();
     }
 
     /** Returns the refusal of {@code files}, if a title contradicts another one, the column names or the dataset's axes. */

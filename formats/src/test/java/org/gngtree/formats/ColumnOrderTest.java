@@ -102,6 +102,19 @@ class ColumnOrderTest {
     }
 
     @Test
+    void comparesNumbersInNamesByValue() {
+        List<String> axisNames = List.of("400", "500");
+        for (String format : List.of("%s.0", "X%s", "%s nm", "f0%s", "%s,00")) {
+            List<String> names =
+                    axisNames.stream().map(name -> format.formatted(name)).toList();
+            assertThat(ColumnOrder.compareNames(names, axisNames)).isEqualTo(ColumnOrder.POSITIONAL);
+            assertThat(ColumnOrder.compareNames(names.reversed(), axisNames)).isEqualTo(ColumnOrder.OVERLAPPING);
+        }
+        assertThat(ColumnOrder.compareNames(List.of("V1", "V2"), List.of("0", "1")))
+                .isEqualTo(ColumnOrder.POSITIONAL);
+    }
+
+    @Test
     void readsJoinedLevelsIntoAxesNamedByTheFirstLevel() throws IOException {
         ReadOptions options = OPTIONS.withColumnOrder(List.of("w", "w", "h", "age"));
         assertThat(readValues("a.csv", "w.mean,w.std,h.max,age\n1,2,3,4\n", options))

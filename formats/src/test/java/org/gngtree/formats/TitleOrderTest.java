@@ -30,7 +30,13 @@ class TitleOrderTest {
                 "# PC 1 PC 2|# PC 2 PC 1",
                 "# x,y|# y,x",
                 "# col1=x, col2=y, clip=True|# col1=y, col2=x, clip=False",
+                "# 1=NO, 2=NO2, 3=O3|# 1=NO2, 2=NO, 3=O3",
                 "x,y|y,x",
+                "# sensor A, sensor B\n# mm mm|# sensor B, sensor A\n# mm mm",
+                "# sensor A, sensor B\n# C C|# sensor B, sensor A\n# C C",
+                "# sensor A, sensor B\n# checked twice|# sensor B, sensor A\n# checked twice",
+                "height width\nchecked twice|width height\nchecked twice",
+                "Glass Oslo\nm s|s m",
                 "# x,y|y x",
                 "y x|# x,y",
                 "# Iris data\n# sepal length sepal width|# Iris data\n# sepal width sepal length"
@@ -56,8 +62,35 @@ class TitleOrderTest {
         assertThat(openFiles(headers, ReadOptions.DEFAULT).getRowCount()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Glass,Oslo\nm,s|Glass,Oslo\ns,m",
+                "Glass,Oslo\n# items,x|x,# items",
+                "width,height\n\nGroup,Control|height,width\n\nGroup,Control"
+            })
+    void refusesReorderedLineThatWasNotTakenForTheHeader(String headers) {
+        assertThatThrownBy(() -> openFiles(headers, "\n1.5,2.5\n", ReadOptions.DEFAULT))
+                .hasMessageContaining("in another order");
+    }
+
     @Test
-    @ExpectedToFail("K182: a comment with swapped words has the form of a reordered header")
+    void acceptsSwappedWordsAboveADelimitedComment() throws IOException {
+        String headers = "# Subject A, condition B\n# height,width|# Subject B, condition A\n# height,width";
+
+        assertThat(openFiles(headers, "\n1.5,2.5\n", ReadOptions.DEFAULT).getRowCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("K182: swapped words above a commented header have the form of a reordered header above a remark")
+    void acceptsSwappedWordsAboveACommentOfWords() throws IOException {
+        String headers = "# Subject A, condition B\n# height width|# Subject B, condition A\n# height width";
+
+        assertThat(openFiles(headers, ReadOptions.DEFAULT).getRowCount()).isEqualTo(2);
+    }
+
+    @Test
     void acceptsSwappedWordsAboveACommentedHeader() throws IOException {
         String headers = "# Subject A, condition B\n# x y|# Subject B, condition A\n# x y";
 
@@ -89,11 +122,15 @@ class TitleOrderTest {
     }
 
     private VectorFiles openFiles(String headers, ReadOptions options) throws IOException {
+        return openFiles(headers, ROW, options);
+    }
+
+    private VectorFiles openFiles(String headers, String row, ReadOptions options) throws IOException {
         String[] parts = headers.split("\\|", -1);
         return VectorFiles.open(
                 List.of(
-                        LocalFile.describeFile(Files.writeString(directory.resolve("1.csv"), parts[0] + ROW)),
-                        LocalFile.describeFile(Files.writeString(directory.resolve("2.csv"), parts[1] + ROW))),
+                        LocalFile.describeFile(Files.writeString(directory.resolve("1.csv"), parts[0] + row)),
+                        LocalFile.describeFile(Files.writeString(directory.resolve("2.csv"), parts[1] + row))),
                 options);
     }
 }

@@ -294,6 +294,7 @@ public final class FileImport {
         if (successor != null) {
             UnrecordedNames.checkTitles(successor, inputsByFileId.get(successor.id()), files, settings);
         }
+        UnrecordedNames.checkSkippedTitles(heldFiles, inputsByFileId, files, settings);
         if (!hasUnrelatedNames) {
             return Optional.empty();
         }

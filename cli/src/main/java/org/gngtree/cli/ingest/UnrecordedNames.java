@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -59,17 +58,42 @@ final class UnrecordedNames {
             List<VectorFile> files,
             FileImport.Settings settings)
             throws IOException {
-        Function<VectorFile, Optional<InvalidVectorFileException>> findRefusal = header -> TitleOrderCheck.findRefusal(
-                Stream.concat(Stream.of(header), files.stream()).toList());
         Optional<InvalidVectorFileException> refusal = findHeader(
                         firstFile,
                         skippedCopy,
                         settings,
-                        header -> findRefusal.apply(header).isPresent())
-                .flatMap(findRefusal);
+                        header -> findTitleRefusal(header, files).isPresent())
+                .flatMap(header -> findTitleRefusal(header, files));
         if (refusal.isPresent()) {
             throw refusal.get();
         }
+    }
+
+    /** Compares the oldest skipped file of delimited text too, since the first file can be gone or have another format. */
+    static void checkSkippedTitles(
+            List<FileIdentity> heldFiles,
+            Map<Long, InputFile> inputsByFileId,
+            List<VectorFile> files,
+            FileImport.Settings settings)
+            throws IOException {
+        for (FileIdentity held : heldFiles) {
+            InputFile input = inputsByFileId.get(held.id());
+            if (input != null
+                    && !held.removed()
+                    && VectorFormat.findFormat(input.getLocation()).equals(Optional.of(VectorFormat.CSV))) {
+                checkTitles(held, input, files, settings);
+                return;
+            }
+        }
+    }
+
+    /** Omits the {@code files} that permute the names of {@code header}, and so its units too. */
+    private static Optional<InvalidVectorFileException> findTitleRefusal(VectorFile header, List<VectorFile> files) {
+        Stream<VectorFile> comparedFiles = files.stream()
+                .filter(file ->
+                        ColumnOrder.compareNames(file.columnNames(), header.columnNames()) != ColumnOrder.PERMUTED);
+        return TitleOrderCheck.findRefusal(
+                Stream.concat(Stream.of(header), comparedFiles).toList());
     }
 
     /** Refuses {@code files} if {@code columnOrder}, or their own order if that is null, contradicts {@code heldFile}. */
@@ -157,13 +181,24 @@ final class UnrecordedNames {
                         skippedCopy == null ? null : skippedCopy.getLocation())
                 .filter(Objects::nonNull)
                 .distinct()
-                .flatMap(location -> readHeader(location, firstFile, settings, isDecisive).stream())
+                .flatMap(location -> listHeaderOptions(settings.readOptions()).stream()
+                        .flatMap(options -> readHeader(location, firstFile, settings, options, isDecisive).stream()))
                 .findFirst();
     }
 
+    /** A held file may lack the label column or the ignored columns of the command's {@code options}. */
+    private static List<ReadOptions> listHeaderOptions(ReadOptions options) {
+        return options.vectorColumns().isEmpty()
+                ? Stream.of(options, options.withDefaultColumns()).distinct().toList()
+                : List.of(options);
+    }
+
     private static Optional<VectorFile> readHeader(
-            String location, FileIdentity firstFile, FileImport.Settings settings, Predicate<VectorFile> isDecisive) {
-        ReadOptions options = settings.readOptions();
+            String location,
+            FileIdentity firstFile,
+            FileImport.Settings settings,
+            ReadOptions options,
+            Predicate<VectorFile> isDecisive) {
         if (firstFile.chunks().isEmpty() || VectorFormat.findFormat(location).isEmpty()) {
             return Optional.empty();
         }
