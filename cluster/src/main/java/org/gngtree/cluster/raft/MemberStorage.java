@@ -167,10 +167,14 @@ final class MemberStorage {
 
     /** Moves the log to the backup directory. */
     void discardLog() throws IOException {
-        copyToBackup(layout);
         Files.deleteIfExists(layout.getAppliedHistoryFile());
         FlushMarker.writeFile(layout.getFlushMarkerFile(), LogPosition.EMPTY.index());
         DurableFiles.syncPath(options.directory());
+        // After a crash, a partly deleted log would replace the complete backup, so the move is atomic.
+        FileUtils.deleteFully(layout.getBackupDirectory());
+        DurableFiles.renameFile(layout.groupDirectory(), layout.getBackupDirectory());
+        DurableFiles.createDirectories(layout.getLogDirectory());
+        DurableFiles.createDirectories(layout.getSnapshotDirectory());
         retainFiles(new StorageScan(null, List.of(), false));
         state = new MemberState(
                 state.term(),

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.util.FileUtils;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.io.DurableFiles;
@@ -170,6 +171,24 @@ class MemberStorageTest {
                         .getState()
                         .integrity())
                 .isEqualTo(MemberState.Integrity.UNVERIFIED);
+    }
+
+    /** Only a rename leaves no partial log after a crash. The deletion emulates a crash directly after it. */
+    @Test
+    void supersededLogMovesToTheBackupAtomically() throws IOException {
+        MemberStorage storage = MemberStorage.openStorage(group.createOptions(0), false);
+        Object directoryKey = Files.getAttribute(layout.groupDirectory(), "fileKey");
+
+        storage.discardLog();
+
+        assertThat(Files.getAttribute(layout.getBackupDirectory(), "fileKey")).isEqualTo(directoryKey);
+        List<Path> backupFiles = DurableFiles.listTree(layout.getBackupDirectory());
+        FileUtils.deleteFully(layout.groupDirectory());
+        assertThat(MemberStorage.openStorage(group.createOptions(0), false)
+                        .getState()
+                        .position())
+                .isEqualTo(LogPosition.EMPTY);
+        assertThat(DurableFiles.listTree(layout.getBackupDirectory())).hasSameElementsAs(backupFiles);
     }
 
     private static ByteSource createFailingSource(byte[] contents, long unreadablePosition) {
