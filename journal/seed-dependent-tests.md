@@ -1,4 +1,4 @@
-# Three simulation tests depended on the random sequence
+# Four simulation tests depended on the random sequence
 
 Any change of the cluster shifts the simulator's random sequence, so a test that passes only on some seeds can fail after an unrelated commit. No case was a fault of the product.
 
@@ -18,3 +18,6 @@ In both, no counted call may go to a lost worker: the calls read rows from live 
 fits the one failure that was seen; 60 other seeds did not repeat it. The disk now blocks until the test resumes it, and the hour's wait is gone. 100 seeds pass for each of its two tests.
 
 **`ScheduleTest`** read the status from a random node. If that was the paused leader, the call timed out after the next due time, whose run then counted as unexpected. It now asks the current leader, once.
+
+**`LostChunkTest`** expected `verify` to report a lost chunk, but called it with retries, of which the simulated client abandons some at random. The abandoned attempt started the restoration,
+so its retry rightly found no damage, on 1 of 100 seeds. The rows survived on all. It now makes one attempt, except where the test delays the restoration.

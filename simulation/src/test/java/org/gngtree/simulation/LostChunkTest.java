@@ -540,8 +540,10 @@ class LostChunkTest {
         return node.getMachine().getDisk().getFiles().get(name);
     }
 
+    /** Makes one attempt, because an abandoned one would start the repair, and its retry would find no damage. */
     private VerifyReport verifyVersion() {
-        return scripted.client.callWithRetries("verify", api -> api.verifyVersion(scripted.dataset.getName(), null));
+        return scripted.client.callNode(
+                cluster.getNode("coordinator-0"), api -> api.verifyVersion(scripted.dataset.getName(), null));
     }
 
     private ClusterStatus getClusterStatus() {
@@ -573,7 +575,10 @@ class LostChunkTest {
     /** Starts a verification, and returns it once the leader knows of a lost file. */
     private CompletableFuture<Void> detectLoss() {
         CompletableFuture<Void> verification = scripted.client.startTask(() -> {
-            assertThat(verifyVersion().valid()).isFalse();
+            // The callers delay the restoration, possibly beyond the timeout of one attempt.
+            VerifyReport report = scripted.client.callWithRetries(
+                    "verify", api -> api.verifyVersion(scripted.dataset.getName(), null));
+            assertThat(report.valid()).isFalse();
         });
         scripted.convergence.runWithDeadline("loss-is-detected", () -> {
             while (getClusterStatus().unavailableBlobCount() == 0) {
