@@ -10,4 +10,4 @@
 
 **Cost.** `NewRows` parses each new file once, also for a new dataset, and twice if several have labels. It keeps 8 bytes per row, in a temporary file above 64 MiB.
 
-**Tests.** `OverlappingFileIT.twoVersionsInOneCommandAreRefused`; in `ConcurrentImportIT`, `convertedCopyIsRefusedAndThenSkipped` and `copyWithoutItsFirstRowIsRefused`.
+**Tests.** `OverlappingFileIT.twoVersionsInOneCommandAreRefused`; in `ConcurrentImportIT`, `convertedCopyIsRefusedAndThenSkipped` and `copyWithoutItsFirstRowIsRefused`; `NewRowsTest` for the temporary file.

@@ -10,4 +10,4 @@
 
 **Cost.** Another part of the same file, such as a second HDF5 dataset, is refused too until the interrupted import is acknowledged.
 
-**Test.** `ConcurrentImportIT.repetitionWithAnotherReadOptionIsRefused`. The S3 case has none.
+**Tests.** `ConcurrentImportIT.repetitionWithAnotherReadOptionIsRefused` and `repetitionFromAnotherKindOfStorageIsRefused`.

@@ -10,4 +10,4 @@
 
 **Fix.** Every command's commit is [conditional](K202-parallel-first-imports.md), so it is refused after a file with the same contents. Only a living command repeats it, once that file's import is acknowledged.
 
-**Test.** `ConcurrentImportIT.delayedCommitIsRefusedOnlyAfterAFileWithItsContents`.
+**Tests.** `ConcurrentImportIT.delayedCommitIsRefusedOnlyAfterAFileWithItsContents` and `repetitionIsRefusedIfTheKilledCommandCommitsDuringItsUpload`.

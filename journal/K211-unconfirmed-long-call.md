@@ -10,4 +10,4 @@
 
 **Cost.** Behind a balancer the failure can take an hour to show. A healthy attempt is cancelled if no probe reaches its node for that long, or all reach a restarted node for one request timeout.
 
-**Tests.** `RequestContextTest.requestThatIsOlderThanTheNodeIsNotBeingServed` and `WriteRequestTest.longCallThatNoProbeConfirmsEnds`.
+**Tests.** `RequestContextTest.requestThatIsOlderThanTheNodeIsNotBeingServed`; `WriteRequestTest.longCallThatNoProbeConfirmsEnds` and `probeOfALongCallGivesItsAgeInMilliseconds`.

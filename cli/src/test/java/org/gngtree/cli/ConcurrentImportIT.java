@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.gngtree.api.ImportRequest;
 import org.gngtree.cli.ingest.FileImport;
 import org.gngtree.client.GngTreeClient;
@@ -90,6 +92,43 @@ class ConcurrentImportIT extends ImportFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repetitionFromAnotherKindOfStorageIsRefused(boolean isRecordedOnS3) throws IOException {
+        Path file = writeFile("1.csv", "1.5,2.5\n");
+        InputFile local = LocalFile.describeFile(file);
+        InputFile object = new DelegatingFile(local, "s3://bucket/1.csv");
+        importInputs(List.of(isRecordedOnS3 ? object : local), false);
+
+        assertThatThrownBy(() -> importInputs(List.of(isRecordedOnS3 ? local : object), false))
+                .hasMessageContaining("interrupted");
+        assertRowCount(importNewFiles(), 1);
+    }
+
+    @Test
+    void repetitionIsRefusedIfTheKilledCommandCommitsDuringItsUpload() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n")), 1);
+        Path shared = writeFile("2.csv", "3.5,4.5\n");
+        Path other = writeFile("3.csv", "5.5,6.5\n");
+        AtomicBoolean hasCommitted = new AtomicBoolean();
+        try (GngTreeClient client = createClient()) {
+            InputFile input = new DelegatingFile(LocalFile.describeFile(shared), shared.toString()) {
+                @Override
+                public SeekableByteChannel openChannel() throws IOException {
+                    if (client.listImports().stream()
+                                    .anyMatch(open -> open.dataset().equals(dataset))
+                            && !hasCommitted.getAndSet(true)) {
+                        importWithoutAcknowledgement(shared, other);
+                    }
+                    return super.openChannel();
+                }
+            };
+
+            assertThatThrownBy(() -> importInputs(List.of(input), false)).hasMessageContaining("interrupted");
+            assertThat(client.getDataset(dataset).rowCount()).isEqualTo(3);
+        }
+    }
+
     private long uploadRow(GngTreeClient client, String fingerprint) {
         ImportRequest request = new ImportRequest(2, 1, false, Map.of("2.csv", fingerprint), true).withReaderVersion(1);
         long importId = client.beginImport(dataset, request, null).id();
@@ -118,5 +157,41 @@ class ConcurrentImportIT extends ImportFixture {
             }
         };
         return importInputs(inputs, skipsImported);
+    }
+
+    /** Has the contents of {@code delegate} at {@code location}. */
+    private static class DelegatingFile implements InputFile {
+        private final InputFile delegate;
+        private final String location;
+
+        DelegatingFile(InputFile delegate, String location) {
+            this.delegate = delegate;
+            this.location = location;
+        }
+
+        @Override
+        public String getLocation() {
+            return location;
+        }
+
+        @Override
+        public String getAbsoluteLocation() {
+            return location;
+        }
+
+        @Override
+        public String getRevision() {
+            return delegate.getRevision();
+        }
+
+        @Override
+        public boolean isUnchanged() throws IOException {
+            return delegate.isUnchanged();
+        }
+
+        @Override
+        public SeekableByteChannel openChannel() throws IOException {
+            return delegate.openChannel();
+        }
     }
 }

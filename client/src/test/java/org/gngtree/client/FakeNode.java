@@ -11,9 +11,11 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.gngtree.api.ApiHeaders;
 import org.gngtree.api.ApiJson;
 import org.gngtree.api.ErrorCode;
@@ -25,6 +27,7 @@ final class FakeNode implements AutoCloseable {
     private final HttpServer server;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private final BlockingQueue<Request> probes = new LinkedBlockingQueue<>();
     private final Handler handler;
     private volatile boolean paused;
     private volatile boolean congested;
@@ -67,6 +70,10 @@ final class FakeNode implements AutoCloseable {
         return requests;
     }
 
+    Request awaitProbe() throws InterruptedException {
+        return probes.take();
+    }
+
     /** From now on, accepts requests and never answers, as the kernel of a stopped process does. */
     void pauseReplies() {
         paused = true;
@@ -107,6 +114,8 @@ final class FakeNode implements AutoCloseable {
             boolean probe = request.line().equals("GET /v1/node");
             if (!probe) {
                 requests.add(request);
+            } else {
+                probes.add(request);
             }
             if (paused || (congested && probe)) {
                 Thread.sleep(Long.MAX_VALUE);

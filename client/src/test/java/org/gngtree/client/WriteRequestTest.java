@@ -117,6 +117,26 @@ class WriteRequestTest {
     }
 
     @Test
+    @Timeout(60)
+    void probeOfALongCallGivesItsAgeInMilliseconds() throws IOException, InterruptedException {
+        FakeNode node = cluster.addNode(request -> {
+            Thread.sleep(Long.MAX_VALUE);
+            return REFUSAL;
+        });
+        node.reportActivity(false);
+        long startNanos = System.nanoTime();
+
+        assertThatThrownBy(() -> cluster.createClient(options -> options.withRequestTimeout(Duration.ofSeconds(1))
+                                .withRetryTimeout(Duration.ZERO))
+                        .loadFiles(1, LOAD))
+                .hasMessageContaining("no reply");
+
+        assertThat(node.awaitProbe().headers().getFirst(ApiHeaders.PROBED_REQUEST_AGE))
+                .asLong()
+                .isBetween(1L, Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    }
+
+    @Test
     void repeatsALongCallThatTheNodeNoLongerServes() throws IOException {
         AtomicInteger attemptCount = new AtomicInteger();
         FakeNode node = cluster.addNode(request -> {
