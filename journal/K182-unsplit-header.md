@@ -33,11 +33,12 @@ taken for a header of numbers, as `400 500` must be below a title. These are lis
 
 **Rejected.** Ignoring every line with `=` would store `# col1=y, col2=x` swapped. Ignoring titles beside a commented header would do so where that header is a line of units.
 
-Titles are also ignored beside a commented header of distinct names that cannot be free text: `# x y`, `# d0 d1` or `# height,width`. Any reordering shows in those names.
+**Failed attempt.** Ignoring titles beside a commented header like `# x y` or `# height,width`. A model's review and an independent model tester (readers) showed that it stored
+`# CH1=height, CH2=width` above `# CH1 CH2`, and `# height,width` above `# operator,Smith`, swapped. It was undone.
 
-**What remains.** `# Subject A, condition B` above `# height width`, or above no header, needs `--header=false` if another file swaps its words. It has the form of `# sensor A, sensor B` above `# checked twice`.
+**What remains.** `# Subject A, condition B` above a commented header, or above none, needs `--vector-column` if another file swaps its words. It has the form of `# sensor A, sensor B` above `# checked twice`.
 
-**Tests.** `TitleOrderTest`, in which `acceptsSwappedWordsAboveACommentOfWords` is expected to fail.
+**Tests.** `TitleOrderTest`, in which the tests named `acceptsSwappedWordsAbove...` are expected to fail.
 
 ## Three gaps
 

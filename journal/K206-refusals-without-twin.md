@@ -4,7 +4,6 @@
 
 | File | Cause | Fix |
 |---|---|---|
-| Free text beside a list, with one cell such as `0.5 1.25 2.5` | Any such cell counted as a second list | `TextListDetector` reports it only once the column has had more lists than free text. A repeated text, such as `failed`, counts once |
 | `Report,,,Page one` above `x,y,x,y` | It was taken for merged cells | It is a title, unless all names are equal |
 | `Operator:,Smith`, or a line above `[Data]`, over two columns | It was a second candidate for the header | It yields to the later line |
 | A title above `Na,Mg`, with a blank line or in comments | `Mg` was a unit, so the file was refused or the title named the axes | It is a name |
@@ -13,9 +12,11 @@
 | `<2,<63` in a comment, above units, or with an unnamed index | It was taken for censored values | No row has those forms |
 | Repeated names above units that have a dash or repeat | The lines were not joined | They are joined, as in `x.s,y.V,x.s,y.mA` |
 
-**Failed attempt.** Taking every `Report,,,Page one` for a title. Above equal names, `treated,,,blank` would be stored swapped after `blank,treated,,`.
+| Failed attempt | Misread |
+|---|---|
+| Taking every `Report,,,Page one` for a title | Above equal names, `treated,,,blank` is stored swapped after `blank,treated,,` |
+| Ignoring a cell such as `0.5 1.25 2.5` beside a list until its column has had more lists than free text | Vectors as text among varying error messages are omitted, and the other list is stored ([K170](K170-other-lists.md)) |
 
-**Cost.** A column of vectors as text is omitted, with the message of [K170](K170-other-lists.md), if varying free text is at least as frequent from its first row on.
-A text column whose first cell is such a list is still refused.
+Files of those forms stay refused.
 
 **Test.** `OrdinaryTextTest`.

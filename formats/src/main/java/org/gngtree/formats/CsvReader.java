@@ -6,9 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -27,7 +25,6 @@ final class CsvReader extends RecordReader {
     private final TruncationCheck truncationCheck;
     private final boolean checksQuotedLines;
     private final int[] otherCandidates;
-    private final Map<Integer, TextListDetector> listDetectors = new HashMap<>();
 
     private final BitSet vectorColumns = new BitSet();
 
@@ -142,9 +139,7 @@ final class CsvReader extends RecordReader {
         for (int index : otherCandidates) {
             String field = index < fields.size() ? CsvRecords.stripField(fields.get(index)) : "";
             String name = layout.columnNames().get(index);
-            TextList list = listDetectors
-                    .computeIfAbsent(index, _ -> new TextListDetector())
-                    .parseCell(field);
+            TextList list = TextList.parseText(field);
             if (list.length() > 0 && field.startsWith("[") && !startsWithText(index)) {
                 throw createAmbiguityError(name);
             }
@@ -155,7 +150,7 @@ final class CsvReader extends RecordReader {
     /** A column of free text can have a cell that resembles a list, such as a citation. */
     private boolean startsWithText(int columnIndex) {
         String field = columnIndex < firstFields.size() ? CsvRecords.stripField(firstFields.get(columnIndex)) : "";
-        return TextListDetector.isFreeText(field);
+        return !field.startsWith("[") && !DecimalNumbers.isValue(field) && !DecimalNumbers.isPlaceholder(field);
     }
 
     /** Returns the fields of the next row, or an empty list at the end. */

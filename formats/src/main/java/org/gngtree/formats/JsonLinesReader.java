@@ -6,7 +6,6 @@ import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,9 +29,6 @@ import tools.jackson.core.json.JsonReadFeature;
  * parser itself accepts byte order marks, UTF-16, CRLF and blank lines.
  */
 final class JsonLinesReader extends RecordReader {
-    /** Bounds the memory for a file whose rows all have different field names. */
-    private static final int MAX_DETECTOR_COUNT = 1024;
-
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER, StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -40,7 +36,6 @@ final class JsonLinesReader extends RecordReader {
 
     private final InputFile input;
     private final JsonParser parser;
-    private final Map<String, TextListDetector> listDetectors = new HashMap<>();
     private final ReadOptions options;
     private final Map<String, Object> fields = new LinkedHashMap<>();
     private final CharsetEncoder labelEncoder = StandardCharsets.UTF_8.newEncoder();
@@ -258,11 +253,7 @@ final class JsonLinesReader extends RecordReader {
             if (excludedFields != null && !excludedFields.contains(field.getKey())) {
                 addOmittedColumn(field.getKey());
                 if (field.getValue() instanceof String text) {
-                    TextListDetector detector = listDetectors.getOrDefault(field.getKey(), new TextListDetector());
-                    if (listDetectors.size() < MAX_DETECTOR_COUNT) {
-                        listDetectors.put(field.getKey(), detector);
-                    }
-                    checkTextList(field.getKey(), detector.parseCell(text));
+                    checkTextList(field.getKey(), TextList.parseText(text));
                 }
             }
         }

@@ -140,11 +140,10 @@ final class ParquetReader extends RecordReader {
     private Optional<TextList> sampleTextList(int index, DecoderLimit limit) throws IOException {
         RowGroup group = rowGroups.getFirst();
         TextList longest = TextList.NONE;
-        TextListDetector detector = new TextListDetector();
         try (ParquetDecoder sampleDecoder = new ParquetDecoder(location, limit)) {
             ParquetColumn column = openColumn(group, index, sampleDecoder);
             for (int row = 0; row < Math.min(TEXT_SAMPLE_ROW_COUNT, group.numRows()); row++) {
-                TextList list = detector.parseCell(Objects.requireNonNullElse(column.readLabel(), ""));
+                TextList list = TextList.parseText(Objects.requireNonNullElse(column.readLabel(), ""));
                 longest = list.length() > longest.length() ? list : longest;
             }
         } catch (InterruptedIOException exception) {

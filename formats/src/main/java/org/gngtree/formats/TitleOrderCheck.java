@@ -58,18 +58,13 @@ public final class TitleOrderCheck {
 
     /** Returns whether record {@code index} can be the real header, and the selected one a title, a remark or units. */
     private static boolean canNameColumns(CsvSample sample, CsvLayout layout, int index) {
-        if (!layout.hasHeader()) {
+        if (!layout.hasHeader() || sample.isComment(layout.headerIndex())) {
             return true;
         }
         List<String> names = layout.columns().vectorNames();
         boolean hasDistinctNames = CsvHeader.hasDistinctNames(names);
         if (layout.hasHeaderLevels() || (hasDistinctNames && CsvHeader.areSystematicNames(names))) {
             return false;
-        }
-        if (sample.isComment(layout.headerIndex())) {
-            return !hasDistinctNames
-                    || sample.separator() == ' '
-                    || sample.spacedRecords().get(layout.headerIndex());
         }
         // An option that names the label column has identified the header.
         return layout.columns().labelIndex() < 0

@@ -32,6 +32,7 @@ class TitleOrderTest {
                 "# col1=x, col2=y, clip=True|# col1=y, col2=x, clip=False",
                 "# 1=NO, 2=NO2, 3=O3|# 1=NO2, 2=NO, 3=O3",
                 "x,y|y,x",
+                "# height width\n# ch1 ch2|# width height\n# ch1 ch2",
                 "# sensor A, sensor B\n# mm mm|# sensor B, sensor A\n# mm mm",
                 "# sensor A, sensor B\n# C C|# sensor B, sensor A\n# C C",
                 "# sensor A, sensor B\n# checked twice|# sensor B, sensor A\n# checked twice",
@@ -65,6 +66,8 @@ class TitleOrderTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "# width,height\n# operator,Smith|# height,width\n# operator,Smith",
+                "# x: width, y: height\n# x,y|# x: height, y: width\n# x,y",
                 "Glass,Oslo\nm,s|Glass,Oslo\ns,m",
                 "Glass,Oslo\n# items,x|x,# items",
                 "width,height\n\nGroup,Control|height,width\n\nGroup,Control"
@@ -75,6 +78,7 @@ class TitleOrderTest {
     }
 
     @Test
+    @ExpectedToFail("K182: a comment with swapped words has the form of a reordered header")
     void acceptsSwappedWordsAboveADelimitedComment() throws IOException {
         String headers = "# Subject A, condition B\n# height,width|# Subject B, condition A\n# height,width";
 
@@ -91,6 +95,7 @@ class TitleOrderTest {
     }
 
     @Test
+    @ExpectedToFail("K182: a comment with swapped words has the form of a reordered header")
     void acceptsSwappedWordsAboveACommentedHeader() throws IOException {
         String headers = "# Subject A, condition B\n# x y|# Subject B, condition A\n# x y";
 
