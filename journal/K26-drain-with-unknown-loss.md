@@ -10,6 +10,9 @@ until the chunk was restored.
 **Fix.** A draining worker has its row files checked while they are in use. `RepairPlanner` keeps it as the first replica of its shards until it reports no
 unreleased file, by which time any lost chunk is restored. The release carries over to the unreferenced file, so `blob_count` does not rise again.
 
-**Cost.** A draining worker answers for its shards until the end of the drain. The number of checks is unchanged.
+**Gap of that fix,** found by an independent model tester (recovery). If the draining worker was down for 8 s, its shards moved at the heartbeat timeout, and queries got 503 for 3 s after its return.
+It now stays their first replica until the repair delay has passed.
+
+**Cost.** A draining worker answers for its shards until the end of the drain. While it is down, its `blob_count` stays above 0 for the repair delay. The number of checks is unchanged.
 
 **Test.** `LostChunkTest.drainingBuilderAnswersAlthoughTheDamageWasUnknown`.

@@ -124,14 +124,20 @@ class LostChunkTest {
     }
 
     /** The damage is unknown until the drain has the input checked. No query is sent before, because it might find it. */
-    @Test
-    void drainingBuilderAnswersAlthoughTheDamageWasUnknown() {
+    @ParameterizedTest(name = "the builder restarts: {0}")
+    @ValueSource(booleans = {false, true})
+    void drainingBuilderAnswersAlthoughTheDamageWasUnknown(boolean isRestarted) {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             int shardIndex = findShardOfFirstChunk();
             SimulatedNode builder = getBuilder(shardIndex);
             Runnable removeDelay = cluster.getNetwork().delayCalls(_ -> true, "repair.restore", Duration.ofSeconds(30));
             corruptReplicas(scripted.findFirstChunk());
             startDrain(builder);
+            if (isRestarted) {
+                builder.getMachine().killProcess();
+                scripted.client.sleep(Duration.ofSeconds(10));
+                cluster.startNode(builder);
+            }
             scripted.convergence.waitUntilResolved(
                     "loss-is-detected", () -> getClusterStatus().unavailableBlobCount() == 0 ? "it is unknown" : null);
 
@@ -250,10 +256,13 @@ class LostChunkTest {
     }
 
     /** The header of each index file is damaged, and a restart has cleared the copies in memory. */
-    @Test
-    void damagedIndexFileSuppliesTheIdsOfItsRowFile() {
-        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
-            scenario.buildVersionWithoutRowFileIds();
+    @ParameterizedTest(name = "the row file has ids: {0}")
+    @ValueSource(booleans = {false, true})
+    void damagedIndexFileSuppliesTheIdsOfItsRowFile(boolean hasIds) {
+        scenario.runChecks(hasIds ? ExecutionPlan.RowFiles.ON_BUILDER : ExecutionPlan.RowFiles.NONE, () -> {
+            if (!hasIds) {
+                scenario.buildVersionWithoutRowFileIds();
+            }
             Blob index = scenario.getIndexBlob(findShardOfFirstChunk());
             scripted.listHolders(index)
                     .forEach(holder -> getFile(holder, index.name()).invertByte(0));

@@ -100,7 +100,7 @@ public final class RepairPlanner {
 
     /**
      * Until a lost chunk is restored, only the builder of a shard, which is its first replica, can answer from its rows. A draining
-     * builder also stays until the input is checked, since the loss may be unknown.
+     * builder also stays until the input is checked, since the loss may be unknown, and for the repair delay while it is down.
      */
     private boolean dropsRequiredRowFile(
             ReplicaHealth health, Blob blob, List<String> replicas, Map<RowOrigin, Boolean> isRestoringByOrigin) {
@@ -109,14 +109,17 @@ public final class RepairPlanner {
         }
         String builder = blob.replicas().getFirst();
         Catalog catalog = health.getCatalog();
-        return !replicas.contains(builder)
-                && health.isAlive(builder)
-                && (health.awaitsInputCheck(builder)
-                        || isRestoringByOrigin.computeIfAbsent(
-                                RowOrigin.fromFileName(catalog, BlobNames.getSiblingName(blob.name(), BlobKind.ROWS)),
-                                origin -> origin.listInputNames(catalog).stream()
-                                        .anyMatch(name ->
-                                                health.isLost(catalog.requireBlob(name)) && isRestorable.test(name))));
+        if (replicas.contains(builder)) {
+            return false;
+        }
+        if (!health.isAlive(builder)) {
+            return !health.acceptsData(builder) && !health.isRepairDue(builder);
+        }
+        return health.awaitsInputCheck(builder)
+                || isRestoringByOrigin.computeIfAbsent(
+                        RowOrigin.fromFileName(catalog, BlobNames.getSiblingName(blob.name(), BlobKind.ROWS)),
+                        origin -> origin.listInputNames(catalog).stream()
+                                .anyMatch(name -> health.isLost(catalog.requireBlob(name)) && isRestorable.test(name)));
     }
 
     private static List<String> planReplicas(

@@ -71,9 +71,7 @@ public final class ReplicaHealth {
 
     /** Returns the replicas without those on workers that have been silent for the repair delay. */
     public List<String> listReplicasWithinRepairDelay(Blob blob) {
-        return blob.replicas().stream()
-                .filter(worker -> !getState(worker).isRepairDue())
-                .toList();
+        return blob.replicas().stream().filter(worker -> !isRepairDue(worker)).toList();
     }
 
     /** Returns whether a replica of {@code blob} is on a live worker that does not report it missing. */
@@ -102,7 +100,7 @@ public final class ReplicaHealth {
     /** Returns a live worker on which to rebuild {@code blob}, if no replica is expected to become readable. */
     public Optional<String> findRebuildTarget(Blob blob) {
         for (String worker : blob.replicas()) {
-            if (!reportsMissing(worker, blob) && !getState(worker).isRepairDue()) {
+            if (!reportsMissing(worker, blob) && !isRepairDue(worker)) {
                 return Optional.empty();
             }
         }
@@ -128,6 +126,10 @@ public final class ReplicaHealth {
 
     boolean isAlive(String worker) {
         return getState(worker).heartbeat() != null;
+    }
+
+    boolean isRepairDue(String worker) {
+        return getState(worker).isRepairDue();
     }
 
     /** Returns whether {@code worker} has neither reported to this leader nor timed out. */

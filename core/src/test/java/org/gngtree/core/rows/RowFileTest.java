@@ -85,6 +85,9 @@ class RowFileTest {
             if (position < idStart || position >= idEnd) {
                 assertThatThrownBy(() -> shard.openFile(flipped).readRows(0, shard.rows.getIds()))
                         .isInstanceOf(CorruptDataException.class);
+            } else {
+                RowBlock rows = shard.openFile(flipped).readRows(0, shard.rows.getIds());
+                assertThat(rows.getValues()).isEqualTo(shard.rows.getValues());
             }
             assertThatThrownBy(() -> shard.openFile(truncated)).isInstanceOf(CorruptDataException.class);
         }
