@@ -11,6 +11,11 @@ In the simulation the same happened after a new version was committed while a wo
 **Fix.** A call of a node to itself fails once its own disk counts as hung, and the check is such a call too. A coordinator has no disk probe,
 so a load also waits 10 s at most for the read or the write of its copy, and then continues with the bytes of another node.
 
-**Cost.** While four such accesses are unfinished, a load neither reads nor stores a local copy. The three replicas of a manifest are not affected.
+**Under load**, an independent model tester (storage) still saw the symptom: reads of labels had blocked all query threads, on which a manifest was also decoded.
+The merging of large answers shared its threads with reads of index files in the same way. Both now run on threads that never read the disk.
 
-**Tests.** In `FailedDiskTest`, `nodeWhoseReadsHangLoadsTheManifestFromAnotherNode` and `workerWhoseFsyncHangsLoadsTheManifestOfANewVersion` fail without the fix.
+**Cost.** While four such accesses are unfinished, a load neither reads nor stores a local copy. The three replicas of a manifest are not affected.
+Decoding a manifest no longer counts against the processor share of cheap searches, and merging has its own thread pool.
+
+**Tests.** In `FailedDiskTest`, `nodeWhoseReadsHangLoadsTheManifestFromAnotherNode`, `workerWhoseFsyncHangsLoadsTheManifestOfANewVersion`
+and `workerWhoseSearchThreadsAreBlockedAnswersAQuery` fail without the fix.

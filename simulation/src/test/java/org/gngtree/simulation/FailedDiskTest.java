@@ -3,9 +3,11 @@ package org.gngtree.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +17,8 @@ import org.gngtree.api.ImportRequest;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.NodeRuntime;
+import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Scheduler.WorkClass;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.simulation.cluster.NodeFactory;
 import org.gngtree.simulation.cluster.SimulatedNode;
@@ -29,6 +33,7 @@ class FailedDiskTest {
     private static final List<String> READ_METHODS = List.of("openFile", "openUncached", "listFiles", "getUsableBytes");
 
     private final Set<String> failingMethods = new HashSet<>();
+    private final Set<WorkClass> exhaustedPools = EnumSet.noneOf(WorkClass.class);
     private String failedWorker = "";
     private Predicate<String> isFailingFile = _ -> true;
     private boolean hangsInsteadOfFailing;
@@ -37,7 +42,7 @@ class FailedDiskTest {
                     descriptor,
                     settings,
                     new NodeRuntime(
-                            runtime.scheduler(),
+                            injectPoolExhaustion(descriptor.name(), runtime.scheduler()),
                             runtime.transport(),
                             injectFailures(descriptor.name(), "", Disk.class, runtime.disk())),
                     log));
@@ -89,16 +94,69 @@ class FailedDiskTest {
     }
 
     /** The probe's own file stays readable. The first scrub reads the chunk after 10 simulated minutes. */
-    @Test
-    void replacesAReplicaIfOnlyItsFileHangs() {
+    @ParameterizedTest
+    @ValueSource(strings = {"readFully", "openUncached"})
+    void replacesAReplicaIfOnlyItsFileHangs(String methodName) {
         scripted.runScenario(() -> {
             importChunk();
             isFailingFile = scripted.findFirstChunk().name()::equals;
             hangsInsteadOfFailing = true;
-            failingMethods.add("readFully");
+            failingMethods.add(methodName);
             scripted.client.sleep(Duration.ofMinutes(10));
             checkReplicaIsReplaced();
             scripted.convergence.awaitNodes();
+        });
+    }
+
+    /** The scrubber's read of a chunk that no version uses hangs on the worker with the last reachable replica of the first chunk. */
+    @Test
+    void workerWithOneHungFileScansItsOtherChunks() {
+        scripted.runScenario(() -> {
+            SimulatedNode holder = importChunk();
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            isFailingFile = importNextChunk()::equals;
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            scripted.convergence.waitUntilResolved(
+                    "worker-is-down",
+                    () -> scripted.client.callWithRetries("nodes", ClusterApi::getClusterStatus).nodes().stream()
+                                    .anyMatch(node -> node.name().equals(failedWorker) && node.alive())
+                            ? failedWorker + " is alive"
+                            : null);
+            scripted.listHolders(scripted.findFirstChunk()).stream()
+                    .filter(node -> !node.equals(holder))
+                    .forEach(node -> node.getMachine().killProcess());
+
+            assertThat(scripted.queries.sendQuery(
+                            scripted.cluster.getNode("coordinator-0"),
+                            scripted.queries.createFullRadiusQuery(),
+                            true,
+                            1))
+                    .isEmpty();
+            failingMethods.clear();
+        });
+    }
+
+    /** The first chunk precedes the corrupt one in a pass, and reads of a build block all background threads. */
+    @Test
+    void scrubberContinuesAfterAFileThatHangs() {
+        scripted.runScenario(() -> {
+            SimulatedNode holder = importChunk();
+            String hungName = scripted.findFirstChunk().name();
+            String corruptName = importNextChunk();
+            isFailingFile = hungName::equals;
+            hangsInsteadOfFailing = true;
+            failingMethods.add("readFully");
+            exhaustedPools.add(WorkClass.BACKGROUND);
+            holder.getMachine().getDisk().getFiles().get(corruptName).invertByte(0);
+
+            scripted.convergence.waitUntilResolved(
+                    "file-is-repaired",
+                    () -> scripted.cluster.hasIntactFile(failedWorker, corruptName)
+                            ? null
+                            : corruptName + " is corrupt");
+            failingMethods.clear();
+            exhaustedPools.clear();
         });
     }
 
@@ -184,6 +242,20 @@ class FailedDiskTest {
         });
     }
 
+    /** The node has to decode the manifest of a new version, and to merge an answer that exceeds an interactive reply. */
+    @ParameterizedTest
+    @ValueSource(strings = {"QUERY", "EXPENSIVE_QUERY"})
+    void workerWhoseSearchThreadsAreBlockedAnswersAQuery(WorkClass workClass) {
+        scripted.runScenario(() -> {
+            SimulatedNode worker = importChunk();
+            scripted.importer.uploadFiles(100_000, false);
+            exhaustedPools.add(workClass);
+            scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
+            checkQueryIsAnswered(worker);
+            exhaustedPools.clear();
+        });
+    }
+
     @Test
     void workerWhoseFsyncHangsForwardsAnUpload() {
         scripted.runUnchecked(() -> {
@@ -255,6 +327,20 @@ class FailedDiskTest {
         return holder;
     }
 
+    /** Imports rows until {@code failedWorker} stores a new chunk, and returns its file name. */
+    private String importNextChunk() {
+        Set<String> oldNames = scripted.cluster.getCommittedCatalog().blobs().keySet();
+        List<String> newNames;
+        do {
+            scripted.importer.uploadFiles(1000, false);
+            scripted.convergence.awaitStorage();
+            newNames = scripted.cluster.getCommittedCatalog().blobs().keySet().stream()
+                    .filter(name -> !oldNames.contains(name) && scripted.cluster.hasIntactFile(failedWorker, name))
+                    .toList();
+        } while (newNames.isEmpty());
+        return newNames.getFirst();
+    }
+
     private void checkReplicaIsReplaced() {
         scripted.client.sleep(Duration.ofMinutes(5));
         Blob chunk = scripted.findFirstChunk();
@@ -264,11 +350,31 @@ class FailedDiskTest {
         scripted.convergence.awaitStorage();
     }
 
+    /** The simulation has no thread pools, so this models those whose threads are all blocked in reads. */
+    private Scheduler injectPoolExhaustion(String nodeName, Scheduler scheduler) {
+        return (Scheduler) Proxy.newProxyInstance(
+                Scheduler.class.getClassLoader(), new Class<?>[] {Scheduler.class}, (proxy, method, arguments) -> {
+                    while (nodeName.equals(failedWorker)
+                            && method.getName().equals("runWork")
+                            && exhaustedPools.contains((WorkClass) arguments[0])) {
+                        scheduler.startTimer(Duration.ofSeconds(1)).join();
+                    }
+                    try {
+                        return method.isDefault()
+                                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                                : method.invoke(scheduler, arguments);
+                    } catch (InvocationTargetException error) {
+                        throw error.getCause();
+                    }
+                });
+    }
+
     private <T> T injectFailures(String nodeName, String fileName, Class<T> type, T target) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     while (nodeName.equals(failedWorker)
-                            && isFailingFile.test(fileName)
+                            && isFailingFile.test(
+                                    arguments != null && arguments[0] instanceof String name ? name : fileName)
                             && failingMethods.contains(method.getName())) {
                         if (!hangsInsteadOfFailing) {
                             throw new IOException("Input/output error");

@@ -125,7 +125,7 @@ public final class ClusterNode {
             // The log of a coordinator has its own watchdog.
             if (coordinator == null) {
                 diskProbe.start();
-                node.rpc().setDiskCheck(diskProbe::isHung);
+                node.rpc().setDiskCheck(diskProbe::isHung, diskProbe::isProbeHung);
             }
             reconciler.start();
             startMaintenance("Sampling usage", recorder::sampleActiveBuild);

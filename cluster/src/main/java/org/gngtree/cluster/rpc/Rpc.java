@@ -41,6 +41,7 @@ public final class Rpc {
 
     private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
     private volatile BooleanSupplier isDiskHung = () -> false;
+    private volatile BooleanSupplier isWholeDiskHung = () -> false;
 
     public Rpc(String localAddress, Transport transport, Tasks tasks, long heapBytes) {
         this.maxQueuedBytes = Math.min(MAX_QUEUED_BYTES, (long) (heapBytes * MemoryPool.SEND_QUEUE_FRACTION));
@@ -121,16 +122,22 @@ public final class Rpc {
                         .thenApply(method.replyCodec().encoder()));
     }
 
-    /** While {@code isDiskHung} holds, this node counts as unreachable for calls that would wait for {@link RpcMethod#LONG_TIMEOUT}. */
-    public void setDiskCheck(BooleanSupplier isDiskHung) {
+    /**
+     * While {@code isDiskHung} holds, this node counts as unreachable for calls that would wait for {@link RpcMethod#LONG_TIMEOUT}.
+     * For calls of queries, {@code isWholeDiskHung} applies instead, because a readable file may be the last replica.
+     */
+    public void setDiskCheck(BooleanSupplier isDiskHung, BooleanSupplier isWholeDiskHung) {
         this.isDiskHung = isDiskHung;
+        this.isWholeDiskHung = isWholeDiskHung;
     }
 
     private void addHandler(RpcMethod<?, ?> method, Function<byte[], CompletableFuture<byte[]>> handler) {
         boolean isLong = method.timeout().equals(RpcMethod.LONG_TIMEOUT);
+        boolean isQuery =
+                method.purpose() == RpcMethod.Purpose.QUERY || method.purpose() == RpcMethod.Purpose.LARGE_QUERY;
         handlers.put(
                 method.name(),
-                request -> isLong && isDiskHung.getAsBoolean()
+                request -> isLong && (isQuery ? isWholeDiskHung : isDiskHung).getAsBoolean()
                         ? createUnreachableReply("its disk hangs")
                         : handler.apply(request));
     }

@@ -55,14 +55,20 @@ public interface Scheduler {
     enum WorkClass {
         /** Cheap searches and the reads that they need. */
         QUERY,
-        /** Searches that have proved expensive, and the merging of large answers. */
+        /** Searches that have proved expensive, and the loading of shards for searches. */
         EXPENSIVE_QUERY,
-        /** Building, importing, verifying and scrubbing: one thread more than cores. */
+        /** Decoding manifests: normal priority, one thread per call, so that hung reads cannot block it. */
+        MANIFEST,
+        /** Merging large answers: the share of {@link #EXPENSIVE_QUERY}, on threads that never read the disk. */
+        MERGE,
+        /** Building, importing and verifying: one thread more than cores. */
         BACKGROUND,
         /** File reads, writes and fsync that mostly wait for the device: many threads. */
         DISK,
         /** Reading and parsing import sources, which may stall: the priority of {@link #BACKGROUND}, one thread per call. */
         SOURCE,
+        /** Scrubbing: like {@link #SOURCE}, so that hung reads of other work cannot block it. */
+        SCRUB,
         /** Encoding and decoding catalog snapshots, for which heartbeats wait: normal priority, one thread per call. */
         CATALOG
     }

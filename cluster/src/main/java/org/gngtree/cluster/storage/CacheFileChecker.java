@@ -11,8 +11,8 @@ public final class CacheFileChecker {
     private CacheFileChecker() {}
 
     /** Throws, and marks file {@code name} as damaged, unless it is an intact file of the shard with {@code summary}. */
-    public static void checkFile(BlobStore store, String name, ShardSummary summary) {
-        store.streamBlob(name, Scheduler.WorkClass.BACKGROUND, source -> {
+    public static void checkFile(BlobStore store, String name, ShardSummary summary, Scheduler.WorkClass workClass) {
+        store.streamBlob(name, workClass, source -> {
             if (BlobKind.ROWS.matchesName(name)) {
                 RowFile.open(source, name, summary).checkRows();
             } else {

@@ -56,6 +56,11 @@ public final class DiskProbe {
         return isHung || hasHungRead;
     }
 
+    /** Returns whether the running probe has exceeded the timeout, which indicates that the whole disk hangs. */
+    public boolean isProbeHung() {
+        return isHung;
+    }
+
     /** Returns whether the write of the last finished probe succeeded. */
     boolean isWritable() {
         return isWritable;

@@ -123,7 +123,7 @@ public final class ManifestCache {
 
     private LoadedManifest readManifest(Blob blob) {
         byte[] bytes = fetchBytes(blob);
-        LoadedManifest loaded = node.scheduler().runWork(Scheduler.WorkClass.QUERY, () -> {
+        LoadedManifest loaded = node.scheduler().runWork(Scheduler.WorkClass.MANIFEST, () -> {
             Manifest manifest = Manifest.fromBytes(bytes);
             return new LoadedManifest(manifest, new ShardRouter(manifest), MEMORY_BYTES_PER_FILE_BYTE * blob.size());
         });

@@ -8,11 +8,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gngtree.cluster.runtime.Disk;
+import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.ByteSource;
 
 /**
- * Records the running reads of a disk under ascending ids, so that the {@link DiskProbe} detects one that hangs. Reads from a memory
- * mapping are not recorded. Thread-safe.
+ * Records the running reads of a disk under ascending ids, so that the {@link DiskProbe} detects one that hangs. Copies of cached
+ * pages from a memory mapping are not recorded. Thread-safe.
  */
 public final class MonitoredDisk implements Disk {
     private final Disk disk;
@@ -37,12 +38,28 @@ public final class MonitoredDisk implements Disk {
 
     @Override
     public ByteSource openFile(String name) throws IOException {
-        return new MonitoredSource(name, disk.openFile(name));
+        return openSource(name, () -> disk.openFile(name));
     }
 
     @Override
     public ByteSource openUncached(String name) throws IOException {
-        return new MonitoredSource(name, disk.openUncached(name));
+        return openSource(name, () -> disk.openUncached(name));
+    }
+
+    /** Opening reads the file's inode, so it counts as a read. */
+    private ByteSource openSource(String name, Scheduler.Work<ByteSource> opener) throws IOException {
+        long readId = registerRead(name);
+        try {
+            return new MonitoredSource(name, opener.run());
+        } finally {
+            fileNamesByReadId.remove(readId);
+        }
+    }
+
+    private long registerRead(String name) {
+        long readId = nextReadId.getAndIncrement();
+        fileNamesByReadId.put(readId, name);
+        return readId;
     }
 
     @Override
@@ -91,7 +108,7 @@ public final class MonitoredDisk implements Disk {
 
         @Override
         public void readFully(long position, ByteBuffer destination) throws IOException {
-            long readId = registerRead();
+            long readId = registerRead(name);
             try {
                 source.readFully(position, destination);
             } finally {
@@ -103,22 +120,16 @@ public final class MonitoredDisk implements Disk {
         @Override
         public void visitPieces(long position, long endPosition, int unitSize, PieceVisitor visitor)
                 throws IOException {
-            AtomicLong readId = new AtomicLong(registerRead());
+            AtomicLong readId = new AtomicLong(registerRead(name));
             try {
                 source.visitPieces(position, endPosition, unitSize, (piecePosition, piece) -> {
                     fileNamesByReadId.remove(readId.get());
                     visitor.visitPiece(piecePosition, piece);
-                    readId.set(registerRead());
+                    readId.set(registerRead(name));
                 });
             } finally {
                 fileNamesByReadId.remove(readId.get());
             }
-        }
-
-        private long registerRead() {
-            long readId = nextReadId.getAndIncrement();
-            fileNamesByReadId.put(readId, name);
-            return readId;
         }
 
         @Override
@@ -127,8 +138,8 @@ public final class MonitoredDisk implements Disk {
         }
 
         @Override
-        public ByteSource mapContents() {
-            return source.mapContents();
+        public ByteSource mapContents(ByteSource fallback) {
+            return source.mapContents(fallback);
         }
 
         @Override

@@ -3,6 +3,10 @@ package org.gngtree.cluster.storage;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.BlobNames;
@@ -16,11 +20,15 @@ import org.gngtree.core.shard.ShardSummary;
 final class Scrubber {
     private static final Duration MAX_FIRST_DELAY = Duration.ofMinutes(10);
     private static final Duration BUILD_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_RUNNING_CHECK_COUNT = 4;
 
     private final NodeContext node;
     private final BlobStore store;
     private final ManifestCache manifests;
     private final Duration interval;
+    private final Semaphore checkPermits = new Semaphore(MAX_RUNNING_CHECK_COUNT);
+    private final Set<String> runningCheckNames = ConcurrentHashMap.newKeySet();
 
     Scrubber(NodeContext node, BlobStore store, ManifestCache manifests) {
         this.node = node;
@@ -44,12 +52,34 @@ final class Scrubber {
                     && !node.tasks().hasElapsed(startNanoTime, interval)) {
                 node.tasks().sleep(BUILD_POLL_INTERVAL);
             }
-            Blob blob = node.getCatalog().blobs().get(name);
-            if (blob != null) {
-                store.checkBlob(blob, Scheduler.WorkClass.BACKGROUND);
-            } else if (BlobKind.ROWS.matchesName(name)) {
-                Tasks.tryAction("Checking " + name, () -> checkRowFile(name));
+            if (runningCheckNames.add(name)) {
+                node.tasks().awaitDone(startCheck(name), CHECK_TIMEOUT);
             }
+        }
+    }
+
+    /** A hung read cannot be cancelled, so its check continues beside those of the next files. */
+    private CompletableFuture<Boolean> startCheck(String name) {
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        checkPermits.acquireUninterruptibly();
+        node.scheduler().startThread(() -> {
+            try {
+                Tasks.tryAction("Checking " + name, () -> checkFile(name));
+            } finally {
+                runningCheckNames.remove(name);
+                checkPermits.release();
+                completion.complete(true);
+            }
+        });
+        return completion;
+    }
+
+    private void checkFile(String name) {
+        Blob blob = node.getCatalog().blobs().get(name);
+        if (blob != null) {
+            store.checkBlob(blob, Scheduler.WorkClass.SCRUB);
+        } else if (BlobKind.ROWS.matchesName(name)) {
+            checkRowFile(name);
         }
     }
 
@@ -61,7 +91,7 @@ final class Scrubber {
                     .getManifest(catalog, BlobNames.getOwnerId(name))
                     .manifest()
                     .getSummary(BlobNames.getIndex(name));
-            CacheFileChecker.checkFile(store, name, summary);
+            CacheFileChecker.checkFile(store, name, summary, Scheduler.WorkClass.SCRUB);
         }
     }
 }

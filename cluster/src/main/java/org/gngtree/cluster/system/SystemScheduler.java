@@ -46,6 +46,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final BackgroundReservation backgroundReservation;
     private final QueryPool queryPool;
     private final QueryPool expensiveQueryPool;
+    private final QueryPool mergePool;
     private final ExecutorService diskPool =
             Executors.newFixedThreadPool(DISK_THREAD_COUNT, createThreadFactory("disk"));
     private final ExecutorService sourcePool =
@@ -62,8 +63,10 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     SystemScheduler(int coreCount) {
         this.coreCount = coreCount;
         backgroundReservation = new BackgroundReservation(coreCount, ThreadPriority::sampleBackgroundUsage);
-        queryPool = new QueryPool("query", QUERY_SHARE);
-        expensiveQueryPool = new QueryPool("expensive", EXPENSIVE_QUERY_SHARE);
+        queryPool = new QueryPool("query", new ProcessorReservation(QUERY_SHARE * coreCount, System::nanoTime));
+        expensiveQueryPool = new QueryPool(
+                "expensive", new ProcessorReservation(EXPENSIVE_QUERY_SHARE * coreCount, System::nanoTime));
+        mergePool = new QueryPool("merge", expensiveQueryPool.reservation);
         // The extra thread computes while another waits for a direct read or write.
         backgroundPool = Executors.newFixedThreadPool(
                 coreCount + 1, createLowPriorityFactory("background", ThreadPriority::lowerToBackground));
@@ -135,10 +138,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return switch (workClass) {
             case QUERY -> queryPool.submitWork(work);
             case EXPENSIVE_QUERY -> expensiveQueryPool.submitWork(work);
+            case MERGE -> mergePool.submitWork(work);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
-            case CATALOG -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
+            case CATALOG, MANIFEST -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
             case BACKGROUND -> submitAtLowPriority(backgroundPool, work);
-            case SOURCE -> submitAtLowPriority(sourcePool, work);
+            case SOURCE, SCRUB -> submitAtLowPriority(sourcePool, work);
         };
     }
 
@@ -153,6 +157,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     public void close() {
         queryPool.close();
         expensiveQueryPool.close();
+        mergePool.close();
         diskPool.close();
         catalogPool.close();
         backgroundPool.close();
@@ -178,9 +183,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         private final ExecutorService reservedThreads;
         private final ExecutorService excessThreads;
 
-        QueryPool(String name, double share) {
+        QueryPool(String name, ProcessorReservation reservation) {
             int threadCount = coreCount + EXTRA_QUERY_THREAD_COUNT;
-            reservation = new ProcessorReservation(share * coreCount, System::nanoTime);
+            this.reservation = reservation;
             reservedThreads = Executors.newFixedThreadPool(threadCount, createThreadFactory(name));
             excessThreads = Executors.newFixedThreadPool(
                     threadCount, createLowPriorityFactory("excess-" + name, ThreadPriority::lowerToExcessQuery));

@@ -59,7 +59,9 @@ record FileChecker(NodeContext node, BlobStore store, ManifestCache manifests) {
             return false;
         }
         ShardSummary summary = manifests.loadManifest(manifest).manifest().getSummary(BlobNames.getIndex(name));
-        return !Tasks.tryAction("Checking " + name, () -> CacheFileChecker.checkFile(store, name, summary))
+        return !Tasks.tryAction(
+                        "Checking " + name,
+                        () -> CacheFileChecker.checkFile(store, name, summary, Scheduler.WorkClass.BACKGROUND))
                 && (wasIntact || listFileNames().orElse(Set.of(name)).contains(name));
     }
 

@@ -15,6 +15,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A read that stays recorded by mistake would stop the heartbeats of a healthy worker. */
 class MonitoredDiskTest {
+    /** A direct buffer bypasses the mapping, as a region outside the page cache does. */
+    @Test
+    void recordsReadsThatBypassAMapping(@TempDir Path directory) throws IOException {
+        Files.write(directory.resolve("file"), new byte[] {1, 2});
+        MonitoredDisk disk = new MonitoredDisk(new DirectoryDisk(directory));
+        ByteBuffer destination = ByteBuffer.allocateDirect(1);
+
+        try (ByteSource source = disk.openFile("file")) {
+            long readId = disk.getNextReadId();
+            source.mapContents().readFully(1, destination);
+            assertThat(disk.getNextReadId()).isEqualTo(readId + 1);
+        }
+
+        assertThat(destination.get(0)).isEqualTo((byte) 2);
+    }
+
     @Test
     void recordsNeitherVisitorsNorFailedReads(@TempDir Path directory) throws IOException {
         Files.write(directory.resolve("file"), new byte[8]);

@@ -38,7 +38,12 @@ public interface ByteSource extends Closeable {
      * fails, a read may deliver wrong bytes, and an {@link InternalError} soon after, so the caller must verify checksums and catch it.
      */
     default ByteSource mapContents() {
-        return this;
+        return mapContents(this);
+    }
+
+    /** Like {@link #mapContents()}, but uncached bytes are read from {@code fallback}, which is this source or wraps it. */
+    default ByteSource mapContents(ByteSource fallback) {
+        return fallback;
     }
 
     /** Hints that {@code size} bytes at {@code position} will be read soon, without waiting for the disk. */

@@ -62,9 +62,9 @@ public final class FileByteSource implements ByteSource {
     }
 
     @Override
-    public ByteSource mapContents() {
+    public ByteSource mapContents(ByteSource fallback) {
         MemorySegment contents = tryMapFile();
-        return contents == null ? this : new MappedByteSource(this, contents, Objects.requireNonNull(clock));
+        return contents == null ? fallback : new MappedByteSource(fallback, contents, Objects.requireNonNull(clock));
     }
 
     @Override

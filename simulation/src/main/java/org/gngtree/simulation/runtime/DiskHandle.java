@@ -146,7 +146,7 @@ final class DiskHandle implements Disk {
         }
 
         @Override
-        public ByteSource mapContents() {
+        public ByteSource mapContents(ByteSource fallback) {
             OpenFile mapping = new OpenFile(name, file);
             mapping.isMapped = true;
             return mapping;

@@ -107,8 +107,9 @@ public final class Machine {
     long drawWorkNanos(Scheduler.WorkClass workClass) {
         SimulationRandom random = loop.getRandom();
         return switch (workClass) {
-            case QUERY, EXPENSIVE_QUERY -> random.drawDelay(hardware.workNanos() / 10 * searchSlowdown);
-            case BACKGROUND, SOURCE -> random.drawDelay(hardware.workNanos() * backgroundSlowdown);
+            case QUERY, EXPENSIVE_QUERY, MANIFEST, MERGE ->
+                random.drawDelay(hardware.workNanos() / 10 * searchSlowdown);
+            case BACKGROUND, SOURCE, SCRUB -> random.drawDelay(hardware.workNanos() * backgroundSlowdown);
             case DISK -> random.drawDelay(hardware.diskNanos() * diskSlowdown);
             // Like the application of commands, the coding of the simulation's small catalogs takes no time.
             case CATALOG -> 0;

@@ -80,7 +80,7 @@ final class DistributedSearch {
             deadline.runWithDeadline(() -> {
                 runLargeSteps(group);
                 return scheduler.runWork(
-                        Scheduler.WorkClass.EXPENSIVE_QUERY,
+                        Scheduler.WorkClass.MERGE,
                         () -> group.stream().map(QueryProgress::getHits).toList());
             });
         }
@@ -234,13 +234,13 @@ final class DistributedSearch {
                                 2 * pageSize,
                                 part.shardQuery().shards()));
                     }
-                    scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, () -> {
+                    scheduler.runWork(Scheduler.WorkClass.MERGE, () -> {
                         addPart(query, part);
                         return true;
                     });
                 });
         for (QueryProgress query : group) {
-            Hits hits = scheduler.runWork(Scheduler.WorkClass.EXPENSIVE_QUERY, query::getHits);
+            Hits hits = scheduler.runWork(Scheduler.WorkClass.MERGE, query::getHits);
             long endId = hits.ids().length == query.getQuery().getMaxHitCount() ? hits.findMaxId() : Long.MAX_VALUE;
             nextPages.removeIf(page ->
                     page.query().equals(query) && page.shardQuery().query().getAfterId() >= endId);
