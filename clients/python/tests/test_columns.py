@@ -61,6 +61,13 @@ def test_names_are_compared_with_those_of_a_concurrent_first_import(new_dataset,
     assert new_dataset.get_status().row_count == (1 if is_refused else 2)
 
 
+def test_default_names_need_no_file_listing(new_dataset, monkeypatch):
+    monkeypatch.setattr(gngtree.Dataset, "list_files", lambda _: pytest.fail("import_rows called list_files"))
+
+    for row_count in (1, 2):
+        assert new_dataset.import_rows(create_frame(None)).row_count == row_count
+
+
 def test_names_that_resemble_other_axes_are_refused(client, new_dataset):
     new_dataset.import_rows(create_frame(["width", "height", "depth"]))
     client.wait_for_build(new_dataset.submit_build().id)

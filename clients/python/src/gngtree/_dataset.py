@@ -96,7 +96,7 @@ class Dataset:
         # The cluster stores the names of the first import that has any, and refuses permuted ones.
         sent_names = [] if axis_order is None and column_names.are_default else list(column_names.texts)
         snapshot = self._generations.get_snapshot()
-        recheck_names = partial(self._recheck_names, column_names) if column_names.texts and not axis_names else None
+        recheck_names = partial(self._recheck_names, column_names) if sent_names and not axis_names else None
         options = ImportOptions(file_name, sent_names, normalize, allow_rounding, recheck_names)
         status = import_rows(self._caller, self._path, array, labels, options)
         self._generations.record_reply(self.name, status.generation, snapshot)

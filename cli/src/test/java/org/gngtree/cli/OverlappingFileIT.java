@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code --skip-imported} refuses a file that has a part of the rows of a held file. */
@@ -71,6 +73,73 @@ class OverlappingFileIT extends ImportFixture {
 
             assertRowCount(importNewFiles(), 300L * day);
         }
+    }
+
+    @Test
+    void sortedFilesWithSimilarRunLengthsAreAppended() throws IOException {
+        for (int day = 1; day <= 2; day++) {
+            StringBuilder rows = new StringBuilder();
+            for (int row = 0; row < 5000; row++) {
+                int value = (row + day) / 500;
+                rows.append(formatRows(value, value + 1));
+            }
+            writeFile(day + ".csv", rows.toString());
+
+            assertRowCount(importNewFiles(), 5000L * day);
+        }
+    }
+
+    @Test
+    void sparseSignalsOnAFixedAxisAreAppended() throws IOException {
+        Random random = new Random(1);
+        for (int day = 0; day < 30; day++) {
+            writeFile(
+                    day + ".csv",
+                    IntStream.range(0, 288)
+                            .mapToObj(row -> row + ".5," + (random.nextInt(10) == 0 ? random.nextFloat() : 0f) + "\n")
+                            .collect(Collectors.joining()));
+        }
+
+        assertRowCount(importNewFiles(), 30 * 288);
+    }
+
+    @Test
+    void denseCopyWithEveryTenthRowEditedIsRefused() throws IOException {
+        for (int version = 1; version <= 2; version++) {
+            StringBuilder rows = new StringBuilder();
+            for (int row = 0; row < 1000; row++) {
+                rows.append(row + ".5," + (row % 10 == 5 ? row * version : row) + ".25\n");
+            }
+            writeFile(version + ".csv", rows.toString());
+        }
+
+        importNewFiles().assertFailure("another version");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10, 100})
+    void filteredCopyIsRefused(int omissionPeriod) throws IOException {
+        writeFile("1.csv", formatRows(0, 3000));
+        assertRowCount(importNewFiles(), 3000);
+        writeFile(
+                "2.csv",
+                IntStream.range(0, 3000)
+                        .filter(row -> row % omissionPeriod != 1)
+                        .mapToObj(row -> formatRows(row, row + 1))
+                        .collect(Collectors.joining()));
+
+        importNewFiles().assertFailure("--id 1");
+    }
+
+    @Test
+    @ExpectedToFail("K219: signals that differ in under 1/32 of their rows equal a corrected copy")
+    void signalsWithOnePeakEachAreAppended() throws IOException {
+        for (int day = 1; day <= 2; day++) {
+            int peakRow = 100 * day;
+            writeFile(day + ".csv", formatRows(0, peakRow) + peakRow + ".5,7.5\n" + formatRows(peakRow + 1, 288));
+        }
+
+        assertRowCount(importNewFiles(), 2 * 288);
     }
 
     /** The held file has nearly every possible row, and the new files repeat few or none of their own. */

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ImportedFile;
@@ -85,9 +83,11 @@ abstract class AnchoredRows {
                 .mapToObj(index -> new Anchor(file, index * (file.rowCount() - 1) / Math.max(1, sampleCount - 1)));
     }
 
-    Set<Long> hashSamples(ImportedFile file, long maxSampleCount) {
+    /** Returns the distinct hashes in row order. */
+    List<Long> hashSamples(ImportedFile file, long maxSampleCount) {
         return fetchHashes(listSamples(file, maxSampleCount))
                 .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+                .distinct()
+                .toList();
     }
 }

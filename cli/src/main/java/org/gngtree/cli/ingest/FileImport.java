@@ -152,7 +152,13 @@ public final class FileImport {
             result = new Result(existing.get(), null);
         } else {
             VectorFiles files = concatenateFiles(inputs, selection.getNewFiles(), existing);
-            checkNewFiles(files.getFiles(), changeCheck, new KnownFiles(identities, fingerprints), existing, newRows);
+            checkNewFiles(
+                    files.getFiles(),
+                    changeCheck,
+                    new KnownFiles(identities, fingerprints),
+                    existing,
+                    lastFileId,
+                    newRows);
             result = appendFiles(files, fingerprints, lastFileId, validatorFactory);
         }
         selection.getMessages().forEach(console::printMessage);
@@ -164,6 +170,7 @@ public final class FileImport {
             ChangedFileCheck changeCheck,
             KnownFiles knownFiles,
             Optional<DatasetStatus> existing,
+            long lastFileId,
             NewRows newRows)
             throws IOException {
         PartialCopyCheck copyCheck = new PartialCopyCheck();
@@ -189,7 +196,12 @@ public final class FileImport {
                         : file.rowCount();
         newRows.addFiles(files, rowCounter, false);
         if (existing.isPresent()) {
-            StoredRows.checkFiles(client, existing.get(), heldFiles, newRows);
+            // A later file can be an exact copy that knownFiles lacks. The commit checks those files.
+            StoredRows.checkFiles(
+                    client,
+                    existing.get(),
+                    heldFiles.stream().filter(held -> held.id() <= lastFileId).toList(),
+                    newRows);
         }
         copyCheck.checkFiles();
         if (files.size() > 1 && settings.readOptions().labelColumn() == null) {

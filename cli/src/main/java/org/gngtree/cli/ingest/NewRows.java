@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ final class NewRows implements AutoCloseable {
 
     private final Arena arena = Arena.ofShared();
     private final List<HashedFile> hashedFiles = new ArrayList<>();
+    private final Path temporaryDirectory;
 
     /** The hashes of the first rows of {@code file}, or of all. */
     record HashedFile(VectorFile file, MemorySegment hashes) {
@@ -36,6 +39,15 @@ final class NewRows implements AutoCloseable {
         LongStream streamHashes() {
             return LongStream.range(0, countHashes()).map(this::getHash);
         }
+    }
+
+    NewRows() {
+        this(Path.of(System.getProperty("java.io.tmpdir")));
+    }
+
+    /** If {@code temporaryDirectory} is full or read-only, hashes up to the heap limit stay in native memory. */
+    NewRows(Path temporaryDirectory) {
+        this.temporaryDirectory = temporaryDirectory;
     }
 
     List<HashedFile> getFiles() {
@@ -73,11 +85,35 @@ final class NewRows implements AutoCloseable {
         if (byteCount <= MAX_MEMORY_BYTES) {
             return arena.allocate(byteCount, Long.BYTES);
         }
+        try {
+            return mapTemporaryFile(byteCount);
+        } catch (IOException failure) {
+            if (byteCount <= Runtime.getRuntime().maxMemory()) {
+                return arena.allocate(byteCount, Long.BYTES);
+            }
+            throw new IOException(
+                    "--skip-imported cannot write " + byteCount + " bytes of row hashes to " + temporaryDirectory + " ("
+                            + failure.getMessage()
+                            + "); add -Djava.io.tmpdir=DIRECTORY to GNGTREE_JAVA_OPTIONS, or import fewer files at once",
+                    failure);
+        }
+    }
+
+    private MemorySegment mapTemporaryFile(long byteCount) throws IOException {
+        long usableBytes = Files.getFileStore(temporaryDirectory).getUsableSpace();
+        if (usableBytes < byteCount) {
+            throw new IOException("only " + usableBytes + " bytes are free");
+        }
         try (FileChannel channel = FileChannel.open(
-                Files.createTempFile("gngtree-row-hashes", null),
+                Files.createTempFile(temporaryDirectory, "gngtree-row-hashes", null),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE)) {
+            // In a sparse mapping, a full disk would raise SIGBUS instead of an IOException.
+            ByteBuffer zeros = ByteBuffer.allocate(1 << 20);
+            while (channel.position() < byteCount) {
+                channel.write(zeros.clear());
+            }
             return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena);
         }
     }

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cli.ingest.AnchoredRows.Anchor;
 import org.gngtree.formats.VectorFile;
@@ -33,10 +35,19 @@ final class ReorderedCopyCheck {
     /** Bounds the estimated probability that a much longer file contains all rows of an independent one. */
     private static final double MAX_CHANCE_PROBABILITY = 1e-8;
 
+    private static final double MIN_SHARED_FRACTION = 0.75;
+
     private final AnchoredRows storedRows;
     private final VectorFile file;
     private final NewRows.HashedFile hashed;
     private final Set<Long> foundHashes;
+
+    /** How often each distinct sample occurs in the new file, and the ranks of those that do by their first occurrence. */
+    private record SampleMatches(List<Integer> counts, List<Integer> ranks) {
+        boolean hasSameOrder() {
+            return ranks.equals(ranks.stream().sorted().toList());
+        }
+    }
 
     /** {@code foundHashes} are those of the anchors that occur in {@code hashed}. */
     ReorderedCopyCheck(AnchoredRows storedRows, NewRows.HashedFile hashed, Set<Long> foundHashes) {
@@ -113,20 +124,28 @@ final class ReorderedCopyCheck {
         List<ImportedFile> matches = filterBySamples(
                 candidates,
                 _ -> FIRST_SAMPLE_COUNT,
-                (known, counts) -> !counts.contains(0)
-                        && counts.stream().filter(count -> count == 1).count()
+                (known, samples) -> !samples.counts().contains(0)
+                        && samples.counts().stream().filter(count -> count == 1).count()
                                 >= Math.max(
                                         StoredRowCheck.MIN_MATCH_COUNT,
                                         Math.min(known.rowCount(), FIRST_SAMPLE_COUNT) * 3 / 4));
-        matches = filterBySamples(matches, _ -> CONFIRMING_SAMPLE_COUNT, (_, counts) -> !counts.contains(0));
+        matches = filterBySamples(
+                matches,
+                _ -> CONFIRMING_SAMPLE_COUNT,
+                (_, samples) -> !samples.counts().contains(0));
         if (!matches.isEmpty()) {
             throw storedRows.createError(file, matches.getFirst(), "has only sample rows that this file contains too");
         }
     }
 
     private void checkPartialCopies(List<ImportedFile> candidates) throws IOException {
-        List<ImportedFile> matches =
-                filterByOverlap(filterByOverlap(candidates, FIRST_SAMPLE_COUNT, 0.25), CONFIRMING_SAMPLE_COUNT, 0.75);
+        List<ImportedFile> matches = filterByOverlap(candidates, FIRST_SAMPLE_COUNT, (_, _) -> 0.25);
+        boolean canBeSparse = !matches.isEmpty() && hasRepeatedValues();
+        matches = filterByOverlap(
+                matches,
+                CONFIRMING_SAMPLE_COUNT,
+                (known, samples) ->
+                        canBeSparse && samples.hasSameOrder() ? computeMinOrderedFraction(known) : MIN_SHARED_FRACTION);
         if (!matches.isEmpty()) {
             throw storedRows.createError(
                     file,
@@ -136,37 +155,68 @@ final class ReorderedCopyCheck {
     }
 
     /** Keeps the files that share {@code minFraction} of the shorter file, which {@code matchCount} samples represent. */
-    private List<ImportedFile> filterByOverlap(List<ImportedFile> candidates, int matchCount, double minFraction)
+    private List<ImportedFile> filterByOverlap(
+            List<ImportedFile> candidates, int matchCount, ToDoubleBiFunction<ImportedFile, SampleMatches> minFraction)
             throws IOException {
         ToLongFunction<ImportedFile> countSamples =
                 known -> Math.min(known.rowCount(), matchCount * Math.ceilDiv(known.rowCount(), file.rowCount()));
-        return filterBySamples(candidates, countSamples, (known, counts) -> {
-            double foundFraction =
-                    (double) counts.stream().filter(count -> count > 0).count() / countSamples.applyAsLong(known);
-            return foundFraction * known.rowCount() >= minFraction * Math.min(known.rowCount(), file.rowCount());
+        return filterBySamples(candidates, countSamples, (known, samples) -> {
+            double foundFraction = (double)
+                            samples.counts().stream().filter(count -> count > 0).count()
+                    / countSamples.applyAsLong(known);
+            return foundFraction * known.rowCount()
+                    >= minFraction.applyAsDouble(known, samples) * Math.min(known.rowCount(), file.rowCount());
         });
     }
 
-    /** {@code condition} receives how often each distinct sample of a candidate occurs in it. */
+    /** The ratio of the row counts allows for the sampling error of a filtered copy of {@code known}. */
+    private double computeMinOrderedFraction(ImportedFile known) {
+        return Math.clamp(
+                StoredRowCheck.MIN_ORDERED_FRACTION * file.rowCount() / known.rowCount(),
+                MIN_SHARED_FRACTION,
+                StoredRowCheck.MIN_ORDERED_FRACTION);
+    }
+
+    /** Returns whether most of the first rows repeat a value of the previous row, as those of a sparse signal do. */
+    private boolean hasRepeatedValues() throws IOException {
+        int rowCount = (int) Math.min(file.rowCount(), NewRows.BATCH_ROW_COUNT);
+        int dimension = file.dimension();
+        float[] values = StoredRows.readRows(file, 0, rowCount).values();
+        return IntStream.range(1, rowCount)
+                        .filter(row -> IntStream.range(row * dimension, (row + 1) * dimension)
+                                .anyMatch(index -> Float.compare(values[index], values[index - dimension]) == 0))
+                        .count()
+                > rowCount / 2;
+    }
+
     private List<ImportedFile> filterBySamples(
             List<ImportedFile> candidates,
             ToLongFunction<ImportedFile> countSamples,
-            BiPredicate<ImportedFile, List<Integer>> condition)
+            BiPredicate<ImportedFile, SampleMatches> condition)
             throws IOException {
-        Map<ImportedFile, Set<Long>> samplesByFile = new LinkedHashMap<>();
+        Map<ImportedFile, List<Long>> samplesByFile = new LinkedHashMap<>();
         Map<Long, Integer> counts = new HashMap<>();
         for (ImportedFile known : candidates) {
-            Set<Long> samples = storedRows.hashSamples(known, countSamples.applyAsLong(known));
+            List<Long> samples = storedRows.hashSamples(known, countSamples.applyAsLong(known));
             samplesByFile.put(known, samples);
             samples.forEach(hash -> counts.put(hash, 0));
         }
+        Map<Long, Integer> ranksByHash = new HashMap<>();
         if (!counts.isEmpty()) {
-            hashed.streamHashes().forEach(hash -> counts.computeIfPresent(hash, (_, count) -> count + 1));
+            hashed.streamHashes().filter(counts::containsKey).forEach(hash -> {
+                counts.merge(hash, 1, Integer::sum);
+                ranksByHash.putIfAbsent(hash, ranksByHash.size());
+            });
         }
         return samplesByFile.entrySet().stream()
                 .filter(entry -> condition.test(
                         entry.getKey(),
-                        entry.getValue().stream().map(counts::get).toList()))
+                        new SampleMatches(
+                                entry.getValue().stream().map(counts::get).toList(),
+                                entry.getValue().stream()
+                                        .filter(ranksByHash::containsKey)
+                                        .map(ranksByHash::get)
+                                        .toList())))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -29,6 +29,9 @@ final class StoredRowCheck {
     /** A row that more anchors have, such as one of zeros, would cost requests for each of them, and identifies no offset. */
     private static final int MAX_ALIGNING_ANCHOR_COUNT = 64;
 
+    /** Independent sparse signals on a fixed axis, such as hourly rainfall, can share a lower fraction of their rows in order. */
+    static final double MIN_ORDERED_FRACTION = 31.0 / 32;
+
     private final AnchoredRows storedRows;
     private final NewRows.HashedFile hashed;
 
@@ -131,7 +134,12 @@ final class StoredRowCheck {
                 && (countDistinctSamples(firstRow, sampleCount, rowCount / sampleCount) > sampleCount / 2
                         || matchesSamples(known, firstRow, firstKnownRow, confirmingCount, rowCount / confirmingCount))
                 && (rowCount > MAX_REFERENCE_ROW_COUNT
-                        || matchesLastRows(firstRow + commonRowCount, known, firstKnownRow + commonRowCount))) {
+                        || matchesLastRows(firstRow + commonRowCount, known, firstKnownRow + commonRowCount))
+                && matchesRunBoundaries(
+                        new Alignment(known, firstKnownRow - firstRow),
+                        firstRow,
+                        confirmingCount,
+                        rowCount / confirmingCount)) {
             throw storedRows.createError(
                     hashed.file(),
                     known,
@@ -157,6 +165,33 @@ final class StoredRowCheck {
             }
         }
         return matches.size() >= MIN_MATCH_COUNT;
+    }
+
+    /** Independent sorted files have the same runs of equal rows, but these end at other indexes. Tolerates one mismatch in 32. */
+    private boolean matchesRunBoundaries(Alignment alignment, long firstRow, long sampleCount, long step) {
+        long[] rows = LongStream.range(0, sampleCount - 1)
+                .flatMap(index -> findRunBoundary(firstRow + index * step, firstRow + (index + 1) * step))
+                .distinct()
+                .toArray();
+        return LongStream.of(rows)
+                .filter(row -> hashed.getHash(row) != storedRows.hashRow(alignment.known(), row + alignment.offset()))
+                .skip(Math.round(rows.length * (1 - MIN_ORDERED_FRACTION)))
+                .findFirst()
+                .isEmpty();
+    }
+
+    /** Returns two adjacent, different rows from {@code lowRow} to {@code highRow}, or none if those two are equal. */
+    private LongStream findRunBoundary(long lowRow, long highRow) {
+        if (hashed.getHash(lowRow) == hashed.getHash(highRow)) {
+            return LongStream.empty();
+        }
+        if (highRow - lowRow == 1) {
+            return LongStream.of(lowRow, highRow);
+        }
+        long middleRow = (lowRow + highRow) / 2;
+        return hashed.getHash(middleRow) == hashed.getHash(lowRow)
+                ? findRunBoundary(middleRow, highRow)
+                : findRunBoundary(lowRow, middleRow);
     }
 
     private long countDistinctSamples(long firstRow, long sampleCount, long step) {

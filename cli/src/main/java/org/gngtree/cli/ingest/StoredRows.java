@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gngtree.api.ApiException;
 import org.gngtree.api.ClusterApi;
 import org.gngtree.api.DatasetStatus;
+import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.api.QueryRequest;
 import org.gngtree.formats.VectorFile;
@@ -37,11 +40,36 @@ final class StoredRows extends AnchoredRows {
     /** Refuses a file of {@code newRows} that is another version of one of {@code heldFiles}. */
     static void checkFiles(ClusterApi client, DatasetStatus status, List<ImportedFile> heldFiles, NewRows newRows)
             throws IOException {
-        StoredRows rows = new StoredRows(client, status, heldFiles, newRows);
-        rows.addAnchors(rows.presentFiles);
-        for (NewRows.HashedFile hashed : newRows.getFiles()) {
-            rows.checkFile(hashed);
+        List<ImportedFile> remainingFiles = heldFiles;
+        while (true) {
+            StoredRows rows = new StoredRows(client, status, remainingFiles, newRows);
+            try {
+                rows.addAnchors(rows.presentFiles);
+                for (NewRows.HashedFile hashed : newRows.getFiles()) {
+                    rows.checkFile(hashed);
+                }
+                return;
+            } catch (ApiException failure) {
+                if (failure.getCode() != ErrorCode.NOT_FOUND) {
+                    throw failure;
+                }
+                remainingFiles = rows.listRemainingFiles();
+                if (remainingFiles.size() == rows.presentFiles.size()) {
+                    throw failure;
+                }
+            }
         }
+    }
+
+    /** Returns those of {@link #presentFiles} that no concurrent command has removed. */
+    private List<ImportedFile> listRemainingFiles() {
+        Set<Long> presentIds = client.listFiles(dataset).stream()
+                .filter(file -> !file.removed())
+                .map(ImportedFile::id)
+                .collect(Collectors.toSet());
+        return presentFiles.stream()
+                .filter(file -> presentIds.contains(file.id()))
+                .toList();
     }
 
     private void checkFile(NewRows.HashedFile hashed) throws IOException {
@@ -84,7 +112,7 @@ final class StoredRows extends AnchoredRows {
         }
     }
 
-    private static RowRange readRows(VectorFile file, long firstRow, int rowCount) throws IOException {
+    static RowRange readRows(VectorFile file, long firstRow, int rowCount) throws IOException {
         try (VectorFile.RowCursor cursor = file.openCursor()) {
             return RowRange.readRows(cursor, firstRow, rowCount, file.dimension());
         }

@@ -1,0 +1,36 @@
+package org.gngtree.cli.ingest;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.gngtree.api.ApiException;
+import org.gngtree.api.ClusterApi;
+import org.gngtree.api.ErrorCode;
+import org.gngtree.api.ImportedFile;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class CommitCheckTest {
+    /** Another client adds a file directly before each attempt. */
+    @Test
+    @ExpectedToFail(value = "K202: the 32nd attempt is unconditional", withExceptions = AssertionError.class)
+    void importIsNeverCommittedAfterAnUncheckedFile() {
+        List<ImportedFile> files = new ArrayList<>();
+        ClusterApi client = (ClusterApi) Proxy.newProxyInstance(
+                ClusterApi.class.getClassLoader(), new Class<?>[] {ClusterApi.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("listFiles")) {
+                        return files;
+                    }
+                    files.add(new ImportedFile(files.size() + 1L, "other.csv", files.size(), 1, false, false, null));
+                    if (arguments.length < 3 || arguments[2] == null) {
+                        throw new IllegalStateException("the commit has no last_file_id");
+                    }
+                    throw new ApiException(ErrorCode.CONFLICT, "last_file_id is " + arguments[2]);
+                });
+
+        assertThatThrownBy(() -> new CommitCheck(client, "dataset", 0, _ -> {}).commitImport(1, 1))
+                .isInstanceOf(ApiException.class);
+    }
+}

@@ -1,0 +1,18 @@
+# K219: `--skip-imported` refused independent sorted or sparse files
+
+**Found by** an independent model tester (imports). **Fixed, except for nearly equal files.** A regression of [K5](K5-renamed-partial-copy.md), in no release.
+
+**Symptom.** Daily files of sorted ratings, or of `hour,rain` with 90% zeros, were refused as versions of each other.
+
+**Cause.** Evenly spaced samples of sorted files fall into the same runs. A fixed axis makes all rows distinct, so equal rows seemed too rare for chance.
+
+**Fix.** `StoredRowCheck` also compares up to 127 pairs of adjacent rows at which the value changes, and tolerates one mismatch in 32. `ReorderedCopyCheck` needs 31/32
+instead of three quarters if the common samples have the same order and most rows repeat a value of the previous row. That fraction falls to three quarters for a shorter new file, which can be a filtered copy.
+
+**Cost.** A renamed copy with such repeated values is appended if over 1/32 of its rows were edited, as in 0.3.0. A sparse signal takes up to 400 row requests for each held file.
+
+**What remains.** Two days with one peak each have the same bytes as a file and its copy with two corrected rows. A much shorter day resembles a filtered copy. Any threshold has files on both sides,
+and a refusal is safer than duplicate rows.
+
+**Tests.** In `OverlappingFileIT`: `sortedFilesWithSimilarRunLengthsAreAppended`, `sparseSignalsOnAFixedAxisAreAppended`, `denseCopyWithEveryTenthRowEditedIsRefused` and `filteredCopyIsRefused`.
+`signalsWithOnePeakEachAreAppended` is expected to fail.
