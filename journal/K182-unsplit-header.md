@@ -37,6 +37,7 @@ taken for a header of numbers, as `400 500` must be below a title. These are lis
 `# CH1=height, CH2=width` above `# CH1 CH2`, and `# height,width` above `# operator,Smith`, swapped. It was undone.
 
 **What remains.** `# Subject A, condition B` above a commented header, or above none, needs `--vector-column` if another file swaps its words. It has the form of `# sensor A, sensor B` above `# checked twice`.
+The same holds for a title with one field per column above any other header of words: `# Oslo Bergen` above `lat lon` has the form of `# turbidity salinity` above `NTU PSU`.
 
 **Tests.** `TitleOrderTest`, in which the tests named `acceptsSwappedWordsAbove...` are expected to fail.
 

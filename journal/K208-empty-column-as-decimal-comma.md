@@ -6,7 +6,7 @@
 
 **Cause.** `,17` and `0.5,` match the pattern of a number, so the comma tied with an absent separator. The check for a single column ignored trailing empty fields, and took any comma above the rows for a separator.
 
-**Fix.** A comma that ends a line, or starts one that is no fraction, breaks the tie. The check counts the written fields, and the comma of a sentence confirms nothing.
+**Fix.** A comma that ends a line, or starts one that is no fraction, breaks the tie. The check counts the written fields of the rows, and the comma of a sentence confirms nothing.
 An empty last coordinate is refused with the name of its column.
 
 **Cost.** Below `x, y`, integers without a space, all like `0,5`, need `--decimal-comma=false`.

@@ -7,6 +7,7 @@
 **Cause.** A name without a letter had no word, and numbers were compared as text.
 
 **Fix.** `ColumnOrder` and the Python client refuse names whose numbers, by value, are those of the axes in another order.
+They also compare only the first number of each name, with its sign: an independent model tester (readers) found that `-10,0,10` and `400 cm-1` were missed.
 
 **Rejected.** Refusing any displaced number, which would refuse `V1,V2` after `0,1`.
 

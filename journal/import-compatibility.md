@@ -11,14 +11,14 @@ A generator, written by a model, saved known rows and labels. The readers of bot
 - 12,000 text layouts that imitate R, spreadsheets and instruments, with random titles, names, units, labels, blank rows, margins and separators.
 
 The generator overrepresents difficult forms, so the counts say nothing about their frequency, and are not comparable with those of [K163](K163-metadata-and-units.md).
-The fixes were developed on one seed and measured on another.
+The fixes were developed on one seed and measured on another, which also guided those of [K217](K217-relaxed-text-checks.md).
 
 | Rows and labels | Tool-written: before | After | Layouts: before | After |
 |---|--:|--:|--:|--:|
 | Right in 0.3.0 | 8,060 | 8,060 | 10,490 | 10,490 |
-| Of those, refused in 0.4.0 | 316 | 182 | 1,051 | 855 |
+| Of those, refused in 0.4.0 | 316 | 287 | 1,051 | 908 |
 | Of those, misread in 0.4.0 | 0 | 0 | 0 | 0 |
-| Right only in 0.4.0 | 86 | 135 | 619 | 913 |
+| Right only in 0.4.0 | 86 | 131 | 619 | 906 |
 | Misread in 0.4.0; 0.3.0 misreads 7 and 152 | 4 | 2 | 28 | 10 |
 
 Of 181 further variants of five files, in other encodings and notations, one is newly refused: the units `-,-,-`.
@@ -31,12 +31,12 @@ The counts are by message. Release 0.3.0 was run on a twin of each row, and misr
 
 | Files | Valid file | Twin | Misread of the twin |
 |--:|---|---|---|
-| 317 | The units `-,-`; a padded title such as `Results,,` above labelled rows without a header | `frame.diff().to_csv()`, with `na_rep="-"` or `header=False` | Row 0 is dropped, and all ids shift |
-| 206 | An empty spreadsheet row `,,` in a file without a title or margin; an empty line below the header of one column | A row of nulls from pandas or Polars | It is dropped |
-| 183 | Two lines with one name per column: `Report,Draft` above the names, or unknown units such as `NTU,PSU` below them | `width,height` above `Group,Control` | The wrong line names the axes, so a reordered file is stored swapped |
-| 147 | A header of bounds, `<2,<63` | A first row `<0.01,<0.05` without a header | It is dropped |
-| 103 | Beside the list, a text column of lists such as `0.5, 1.25, 2.5` or `[1, 2]` | Embeddings as text beside boxes | The boxes are stored |
-| 40 | Repeated names that a line distinguishes which cannot be joined, such as `Report,,,Page one` above `v,v,v,v` | The merged cells `treated,,,blank` above `OD,OD,OD,OD` | The names lose the order of the groups |
+| 328 | The units `-,-`; a lone unit between spaces; a padded title such as `Results,,` above labelled rows without a header | `frame.diff().to_csv()`, with `na_rep="-"` or `header=False`; a right-aligned label such as `AU` without values | Row 0 is dropped, and all ids shift |
+| 222 | An empty spreadsheet row `,,` in a file without a title or margin; an empty line below the header of one column | A row of nulls from pandas or Polars | It is dropped |
+| 203 | Beside the list, a text column with at least one cell such as `0.5, 1.25, 2.5` or `[1, 2]` | Embeddings as text beside boxes, also among error messages | The boxes are stored |
+| 187 | Two lines with one field per column: `Report,,,Page one` above `x,y,x,y`, `Report,Draft` above the names, or unknown units such as `NTU,PSU` below them | `width,height` above `Group,Control`; `left,,,right` above `x,y,x,y` | The wrong line names the axes, so a reordered file is stored swapped |
+| 174 | A header of bounds, `<2,<63` | A first row `<0.01,<0.05` without a header | It is dropped |
+| 40 | Repeated names that a line distinguishes which cannot be joined, such as `Size,,Mass,` above `v,v,v,v` | The merged cells `control,,treated,` above `OD,OD,OD,OD` | The names lose the order of the groups |
 | 33 | HDF5 without `train`, with a second matrix in a group | `test` beside `data/train` | `test` is stored |
 | 6 | Without a header, labels such as `pH 7.0`, or `gi\|8675` beside integers | `a\|12,3,4`, with two separators | An axis becomes part of the label |
 | 2 | `1,1,0,0` below `x,y,x,y` | A second header level of numbers | It becomes a row |

@@ -13,6 +13,7 @@ _WORD = re.compile(r"[^\W\d_][^\W_]*")
 _WORD_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=[^\W\d_])")
 _NUMBER_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=\d)")
 _NUMBER = re.compile(r"[0-9]+(?:[.,][0-9]+)?")
+_FIRST_SIGNED_NUMBER = re.compile(rf"^[^0-9]*?(-?{_NUMBER.pattern})")
 _LEADING_NUMBER = re.compile(r"^(\d+)[ _]?([^\W\d_]+)")
 
 
@@ -144,12 +145,16 @@ def _has_displaced_name(names: Sequence[str], axis_names: Sequence[str]) -> bool
 
 def _has_permuted_numbers(names: Sequence[str], axis_names: Sequence[str]) -> bool:
     """Compares numbers by value, so X400 matches 400.0. All must match, since V1, V2 can stand for 0, 1."""
-    numbers, axis_numbers = _list_numbers(names), _list_numbers(axis_names)
-    return numbers != axis_numbers and len(set(numbers)) == len(numbers) and sorted(numbers) == sorted(axis_numbers)
+    # A dash can be a sign or a hyphen, and a later number can belong to a unit, as in "400 cm-1".
+    for pattern in (_NUMBER, _FIRST_SIGNED_NUMBER):
+        numbers, axis_numbers = _list_numbers(names, pattern), _list_numbers(axis_names, pattern)
+        if numbers != axis_numbers and len(set(numbers)) == len(numbers) and sorted(numbers) == sorted(axis_numbers):
+            return True
+    return False
 
 
-def _list_numbers(names: Sequence[str]) -> list[tuple[float, ...]]:
-    return [tuple(float(text.replace(",", ".")) for text in texts) for texts in map(_NUMBER.findall, names) if texts]
+def _list_numbers(names: Sequence[str], pattern: re.Pattern[str]) -> list[tuple[float, ...]]:
+    return [tuple(float(text.replace(",", ".")) for text in texts) for texts in map(pattern.findall, names) if texts]
 
 
 def _list_notations(names: Sequence[str]) -> list[Sequence[str]]:

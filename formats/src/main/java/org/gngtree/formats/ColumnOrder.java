@@ -31,6 +31,7 @@ public enum ColumnOrder {
     private static final Pattern NUMBER_SEPARATOR = Pattern.compile("(?<=\\p{L})[^\\p{L}\\p{N}]+(?=\\p{N})");
 
     private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
+    private static final Pattern SIGNED_NUMBER = Pattern.compile("-?" + NUMBER.pattern());
     private static final Pattern LEADING_NUMBER = Pattern.compile("^(\\d+)[ _]?(\\p{L}+)");
 
     public static ColumnOrder compareNames(List<String> names, List<String> axisNames) {
@@ -96,18 +97,26 @@ public enum ColumnOrder {
 
     /** Compares numbers by value, so {@code X400} matches {@code 400.0}. All must match, since {@code V1,V2} can stand for {@code 0,1}. */
     private static boolean hasPermutedNumbers(List<String> names, List<String> axisNames) {
-        List<String> numbers = listNumbers(names);
-        List<String> axisNumbers = listNumbers(axisNames);
+        // A dash can be a sign or a hyphen, and a later number can belong to a unit, as in "400 cm-1".
+        return hasPermutedNumbers(names, axisNames, NUMBER, Integer.MAX_VALUE)
+                || hasPermutedNumbers(names, axisNames, SIGNED_NUMBER, 1);
+    }
+
+    private static boolean hasPermutedNumbers(
+            List<String> names, List<String> axisNames, Pattern pattern, int maxMatchCount) {
+        List<String> numbers = listNumbers(names, pattern, maxMatchCount);
+        List<String> axisNumbers = listNumbers(axisNames, pattern, maxMatchCount);
         return !numbers.equals(axisNumbers) && isPermutation(numbers, axisNumbers);
     }
 
-    /** Returns a canonical text of the numbers in each of the {@code names} that has any. */
-    private static List<String> listNumbers(List<String> names) {
+    /** Returns a canonical text of the numbers in each of the {@code names} that has any. Adding 0.0 normalizes -0.0. */
+    private static List<String> listNumbers(List<String> names, Pattern pattern, int maxMatchCount) {
         return names.stream()
-                .map(name -> NUMBER.matcher(name)
+                .map(name -> pattern.matcher(name)
                         .results()
+                        .limit(maxMatchCount)
                         .map(match ->
-                                Double.toString(Double.parseDouble(match.group().replace(',', '.'))))
+                                Double.toString(Double.parseDouble(match.group().replace(',', '.')) + 0.0))
                         .collect(Collectors.joining(" ")))
                 .filter(numbers -> !numbers.isEmpty())
                 .toList();

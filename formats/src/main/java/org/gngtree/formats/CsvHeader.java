@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 
 /** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
 final class CsvHeader {
-    /** A metric or other common unit with an optional exponent. {@code Mg} is magnesium. */
+    /** A metric or other common unit with an optional exponent. A final {@code Mg} is magnesium. */
     private static final String UNIT_SYMBOL =
-            "(?!Mg)([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
+            "(?!Mg$)([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
                     + "|h|\u00b0 ?[CF]?|((wt|at|vol|mol)\\.? ?)?%"
                     + "|(?i:units?|in|ft|lbs?|deg|sec|min|hr|days?|years?|ppm|px|counts?|a\\.?u\\.?"
                     + "|rpm|mmHg|atm|torr|dBm|ppb|cps|deg ?[CF]|hertz|celsius|kelvin|percent|inch(es)?"

@@ -108,7 +108,7 @@ record CsvLayout(
                     location, separator, headerIndex >= 0 ? names : List.of(), rows, columns.vectorIndexes());
         }
         if (headerIndex >= 0) {
-            if (SkippedLineCheck.canBeFirstRow(csvSample, headerIndex, firstRow)) {
+            if (SkippedLineCheck.canBeFirstRow(csvSample, headerIndex)) {
                 SkippedLineCheck.checkHeader(location, headerNames, columns.vectorIndexes(), options);
             }
             SkippedLineCheck.checkUnits(location, csvSample, headerIndex + 1, firstRowIndex, columns.vectorIndexes());
@@ -117,13 +117,10 @@ record CsvLayout(
         NumericHeaderCheck.checkRowBelowNames(location, names, rows, columns.vectorIndexes());
         if (headerIndex < 0 && options.hasHeader() == null) {
             NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
-        } else if ((Boolean.TRUE.equals(options.hasHeader()) || CsvHeader.isColumnNumbering(firstRow))
-                && headerIndex >= 0
+        } else if (headerIndex >= 0
                 && headerIndex < valuesIndex
                 && options.vectorColumns().isEmpty()
-                && (csvSample.resemblesSentence(headerIndex)
-                        || (headerIndex < valuesIndex - 1
-                                && csvSample.records().get(valuesIndex - 1).size() < firstRow.size()))) {
+                && canBeTitle(csvSample, headerIndex, valuesIndex, options)) {
             NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
         }
         return Optional.of(new CsvLayout(
@@ -141,6 +138,16 @@ record CsvLayout(
         return headerIndex >= 0;
     }
 
+    /** Returns whether record {@code headerIndex} can be a title or metadata above a header of numbers. */
+    private static boolean canBeTitle(CsvSample sample, int headerIndex, int valuesIndex, ReadOptions options) {
+        List<String> firstRow = sample.records().get(valuesIndex);
+        boolean expectsHeader = Boolean.TRUE.equals(options.hasHeader()) || CsvHeader.isColumnNumbering(firstRow);
+        boolean isDetached = headerIndex < valuesIndex - 1
+                && sample.records().get(valuesIndex - 1).size() < firstRow.size();
+        return sample.isMetadata(headerIndex, valuesIndex)
+                || (expectsHeader && (sample.resemblesSentence(headerIndex) || isDetached));
+    }
+
     /** Refuses two columns of integers if anything suggests one column with decimal commas. */
     private static void checkSingleColumn(String location, CsvSample csvSample, int valuesIndex)
             throws InvalidVectorFileException {
@@ -150,9 +157,16 @@ record CsvLayout(
                 .map(fields -> String.join(",", fields))
                 .toList();
         List<String> previous = valuesIndex == 0 ? List.of() : sample.get(valuesIndex - 1);
-        boolean followsComma = valuesIndex > 0 && csvSample.writtenFieldCounts().get(valuesIndex - 1) > 1;
+        // A final comma confirms a second column only below a header, as in the units "mm,".
+        boolean followsComma = previous.size() > 1
+                || (valuesIndex > 1
+                        && csvSample.writtenFieldCounts().get(valuesIndex - 1) > 1
+                        && sample.get(valuesIndex - 2).size() > 1
+                        && !csvSample.resemblesSentence(valuesIndex - 2));
         if ((followsComma && (csvSample.isComment(valuesIndex - 1) || !csvSample.resemblesSentence(valuesIndex - 1)))
                 || csvSample.writtenFieldCounts().get(valuesIndex) > 2
+                || csvSample.spacedRecords().get(valuesIndex)
+                || lines.stream().noneMatch(line -> line.contains(","))
                 || !lines.stream().allMatch(SPLIT_NUMBER.asMatchPredicate())) {
             return;
         }

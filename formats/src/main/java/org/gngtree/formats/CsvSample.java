@@ -115,7 +115,7 @@ record CsvSample(
         return separator == ' ' || (spacedRecords.get(index) && !spacedRecords.get(index + 1));
     }
 
-    /** Recognizes {@code Operator:,Smith}, a line above the section {@code [Data]}, and a page heading. */
+    /** Recognizes {@code Operator:,Smith} and a line above the section {@code [Data]}. */
     boolean isMetadata(int index, int valuesIndex) {
         List<String> fields =
                 getNames(index).stream().dropWhile(String::isEmpty).toList();
@@ -123,20 +123,7 @@ record CsvSample(
                         && fields.getFirst().endsWith(":")
                         && !fields.getLast().endsWith(":"))
                 || records.subList(index, valuesIndex).stream()
-                        .anyMatch(line -> line.size() == 1 && line.getFirst().equalsIgnoreCase("[Data]"))
-                || isPageHeading(index, valuesIndex);
-    }
-
-    /** Recognizes {@code Report,,,Page one} above a full row. */
-    boolean isPageHeading(int index, int valuesIndex) {
-        List<String> fields = records.get(index);
-        List<String> row = records.get(valuesIndex);
-        int firstColumn = (int) row.stream().takeWhile(String::isEmpty).count();
-        return fields.size() == row.size()
-                && row.size() - firstColumn > 2
-                && IntStream.range(firstColumn, row.size())
-                        .allMatch(column -> !row.get(column).isEmpty()
-                                && fields.get(column).isEmpty() == (column > firstColumn && column < row.size() - 1));
+                        .anyMatch(line -> line.size() == 1 && line.getFirst().equalsIgnoreCase("[Data]"));
     }
 
     /** Returns whether a blank line, such as that below a block of metadata, lies between two records. */
@@ -245,7 +232,9 @@ record CsvSample(
                 // A space also splits titles and labels, so its text fields weigh more.
                 score += 2 * valueCount - textCount * (separator == ' ' ? 4 : 1) + RECORD_SCORE;
             }
-            if (separator != ',' && fields.size() == 1 && hasOuterComma(fields.getFirst())) {
+            if (separator != ','
+                    && (fields.size() == 1 || separator == ' ')
+                    && hasOuterComma(String.join(" ", fields))) {
                 score--;
             }
         }

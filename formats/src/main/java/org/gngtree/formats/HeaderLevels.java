@@ -136,11 +136,7 @@ record HeaderLevels(List<String> names, int lastIndex) {
                     || (index < headerIndex && !line.getFirst().isEmpty());
             // A record omits the empty fields of its last merged cell.
             boolean isLevel = (line.size() == names.size() || line.contains("")) && !CsvHeader.hasDistinctNames(line);
-            // If that line holds two merged cells, swapping them changes the names, unless all are equal.
-            boolean isPageHeading = index < headerIndex
-                    && sample.isPageHeading(index, valuesIndex)
-                    && names.stream().filter(name -> !name.isEmpty()).distinct().count() > 1;
-            if (index == headerIndex || (isFreeText && !isLevel) || isPageHeading) {
+            if (index == headerIndex || (isFreeText && !isLevel)) {
                 continue;
             }
             Map<String, String> fieldsByName = new HashMap<>();

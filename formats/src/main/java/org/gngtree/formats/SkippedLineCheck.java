@@ -42,13 +42,10 @@ final class SkippedLineCheck {
                 .anyMatch(fields -> fields.size() > 1 && CsvRecords.startsWithCommentMark(fields));
     }
 
-    /** A comment, a line without the row index that {@code firstRow} has, and a line above units are no rows. */
-    static boolean canBeFirstRow(CsvSample sample, int headerIndex, List<String> firstRow) {
+    /** A comment and a line above units are no rows. */
+    static boolean canBeFirstRow(CsvSample sample, int headerIndex) {
         List<String> nextLine = sample.getNames(headerIndex + 1);
-        return !sample.isComment(headerIndex)
-                && (!sample.records().get(headerIndex).getFirst().isEmpty()
-                        || !firstRow.getFirst().matches("[01]"))
-                && !(CsvHeader.areUnits(nextLine) && CsvHeader.hasUnit(nextLine));
+        return !sample.isComment(headerIndex) && !(CsvHeader.areUnits(nextLine) && CsvHeader.hasUnit(nextLine));
     }
 
     /** Names such as {@code <2,<63} have the form of censored values, so an option or the dataset must confirm them. */
@@ -123,12 +120,7 @@ final class SkippedLineCheck {
                 && layout.separator() != ' '
                 && CsvRecords.isComment(fields, layout.separator())
                 && !hasLabelsWithCommentMark;
-        if (canBeRow
-                && !endsLevels
-                && !hasText
-                && !isPaddedComment
-                && !isDimensionlessUnits(fields)
-                && !isIndentedUnits(fields)) {
+        if (canBeRow && !endsLevels && !hasText && !isPaddedComment && !isDimensionlessUnits(fields)) {
             throw createError(
                     0,
                     records.getLineNumber(),
@@ -136,7 +128,7 @@ final class SkippedLineCheck {
         }
         boolean isTitle =
                 !isComment && recordIndex != layout.headerIndex() && (fields.size() != columnCount || columnCount == 1);
-        if (isTitle || isPaddedComment || records.getSkippedLines().containsKey(columnCount)) {
+        if (isTitle || records.getSkippedLines().containsKey(columnCount)) {
             canHaveNullRows = false;
         }
     }
@@ -168,14 +160,6 @@ final class SkippedLineCheck {
                 && IntStream.range(0, fields.size())
                         .allMatch(index -> CsvRecords.stripField(fields.get(index))
                                 .matches(index == labelIndex ? "(?i)(units?)?" : "-?"));
-    }
-
-    /** Between spaces, the units of later columns become the first fields. A single letter can also be a label. */
-    private boolean isIndentedUnits(List<String> fields) {
-        return layout.separator() == ' '
-                && records.getWrittenFields().getFirst().isEmpty()
-                && fields.getFirst().length() > 1
-                && CsvHeader.hasUnit(fields);
     }
 
     private static List<String> getCoordinates(List<String> fields, int[] vectorIndexes) {

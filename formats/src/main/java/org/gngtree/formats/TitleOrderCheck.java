@@ -47,7 +47,10 @@ public final class TitleOrderCheck {
                 || IntStream.range(1, indexes.length).anyMatch(axis -> indexes[axis] < indexes[axis - 1])) {
             return List.of();
         }
-        return IntStream.range(0, layout.preambleRecordCount())
+        // The header is the last line with the name of an ignored column, whose unit moves with it.
+        boolean isHeaderIdentified =
+                layout.hasHeader() && !options.ignoredColumns().stream().allMatch(DecimalNumbers::isNumber);
+        return IntStream.range(0, isHeaderIdentified ? layout.headerIndex() : layout.preambleRecordCount())
                 .filter(index -> index != layout.headerIndex() && canNameColumns(sample, layout, index))
                 .mapToObj(index -> String.join(" ", sample.records().get(index)))
                 .map(title -> BOOLEAN_PARAMETER.matcher(title).replaceAll(""))
@@ -94,13 +97,16 @@ public final class TitleOrderCheck {
             for (Line line : titlesByWords.values()) {
                 Line other = linesByWords.computeIfAbsent(line.sortWords(), _ -> line);
                 if (!other.words.equals(line.words)) {
-                    return Optional.of(
-                            new InvalidVectorFileException(
-                                    line.origin,
-                                    "has the words " + DecimalNumbers.quoteText(String.join(" ", line.words))
-                                            + " above its rows, and " + other.origin
-                                            + " has them in another order, so the columns may be reordered. List the new file's columns"
-                                            + " in the dataset's order with --vector-column, by number if they have no names; if the line is a title, pass --header=false"));
+                    // With --header=false, files whose names are reordered would be read by position.
+                    boolean hasNames = files.stream()
+                            .anyMatch(candidate -> !candidate.columnNames().isEmpty());
+                    return Optional.of(new InvalidVectorFileException(
+                            line.origin,
+                            "has the words " + DecimalNumbers.quoteText(String.join(" ", line.words))
+                                    + " above its rows, and " + other.origin
+                                    + " has them in another order, so the columns may be reordered. List the new file's columns"
+                                    + " in the dataset's order with --vector-column, by number if they have no names"
+                                    + (hasNames ? "" : "; if the line is a title, pass --header=false")));
                 }
             }
         }

@@ -104,12 +104,14 @@ class ColumnOrderTest {
     @Test
     void comparesNumbersInNamesByValue() {
         List<String> axisNames = List.of("400", "500");
-        for (String format : List.of("%s.0", "X%s", "%s nm", "f0%s", "%s,00")) {
+        for (String format : List.of("%s.0", "X%s", "%s nm", "f0%s", "%s,00", "%s cm-1")) {
             List<String> names =
                     axisNames.stream().map(name -> format.formatted(name)).toList();
             assertThat(ColumnOrder.compareNames(names, axisNames)).isEqualTo(ColumnOrder.POSITIONAL);
             assertThat(ColumnOrder.compareNames(names.reversed(), axisNames)).isEqualTo(ColumnOrder.OVERLAPPING);
         }
+        assertThat(ColumnOrder.compareNames(List.of("10.0", "-0.0", "-10.0"), List.of("-10", "0", "10")))
+                .isEqualTo(ColumnOrder.OVERLAPPING);
         assertThat(ColumnOrder.compareNames(List.of("V1", "V2"), List.of("0", "1")))
                 .isEqualTo(ColumnOrder.POSITIONAL);
     }

@@ -32,6 +32,7 @@ class TitleOrderTest {
                 "# col1=x, col2=y, clip=True|# col1=y, col2=x, clip=False",
                 "# 1=NO, 2=NO2, 3=O3|# 1=NO2, 2=NO, 3=O3",
                 "x,y|y,x",
+                "# turbidity salinity\nNTU PSU|# salinity turbidity\nFNU ppt",
                 "# height width\n# ch1 ch2|# width height\n# ch1 ch2",
                 "# sensor A, sensor B\n# mm mm|# sensor B, sensor A\n# mm mm",
                 "# sensor A, sensor B\n# C C|# sensor B, sensor A\n# C C",
@@ -100,6 +101,23 @@ class TitleOrderTest {
         String headers = "# Subject A, condition B\n# x y|# Subject B, condition A\n# x y";
 
         assertThat(openFiles(headers, ReadOptions.DEFAULT).getRowCount()).isEqualTo(2);
+    }
+
+    @Test
+    void ignoredColumnCanMoveWithItsUnit() throws IOException {
+        String texts = "time,voltage,mass\ns,V,g\n9,1,2|voltage,mass,time\nV,g,s\n3,4,9";
+        ReadOptions options = new ReadOptions(List.of(), List.of("time"), null, null, null);
+
+        assertThat(SampleRows.readValues(openFiles(texts, "\n", options))).containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    void suggestsHeaderOptionOnlyIfItDiscardsNoNames() {
+        assertThatThrownBy(() -> openFiles("# Oslo Bergen\nlat lon|# Bergen Oslo\nlat lon", ReadOptions.DEFAULT))
+                .hasMessageContaining("--vector-column")
+                .hasMessageNotContaining("--header=false");
+        assertThatThrownBy(() -> openFiles("# Oslo to Bergen|# Bergen to Oslo", ReadOptions.DEFAULT))
+                .hasMessageContaining("--header=false");
     }
 
     @Test
