@@ -45,9 +45,17 @@ not determine a permutation of thousands of rows. A dataset is therefore covered
 **Cost.** 3 bytes per row for ids up to 16 million and 4 up to 4 billion, on disk and in the page cache of a preloaded file: 1.2% to 1.6% of a row file at 64 dimensions, and 38% to 50% at 2.
 Measured on 300,000 rows of 64 dimensions: 78,004,486 bytes instead of 77,100,378. The writer buffers no ids, but passes over them twice more. Opening a row file reads one more frame.
 
+This fix and [K200](K200-one-file-hangs.md)'s monitoring of reads cost no measurable time. Four workers on one 32-core AMD EPYC machine held 4 million `skewed` rows of 64 dimensions.
+The times are those of the second `build submit --wait` and the second `query --file` of a new cluster, in three alternating runs, all with the same answers:
+
+| | Before | After |
+|---|---|---|
+| Build | 4.77, 3.51 and 3.38 s | 3.25, 3.49 and 3.24 s |
+| 2,000 queries with k = 10 | 5.52, 5.04 and 5.08 s | 5.44, 4.80 and 5.09 s |
+
 **Checked on processes.** Versions of 0.2.0 and 0.3.0 answered and verified after an upgrade, and their refilled row files had the original SHA-256. A new build had the same digest.
 With all its chunks and index files deleted on all workers, every file returned with its SHA-256 in 21 s.
 
 **Tests.** `RowFileIdsTest`, and in `LostChunkTest`: `rowFilesAreDeletedOnlyOnceAllReplicasAreIntact`, `damagedIndexFileSuppliesTheIdsOfItsRowFile`,
 `retiredVersionReturnsItsRowsWithoutIndexFiles`, `rowFileWithCorruptIdsIsKeptUntilItsIndexFileReturns`, `rowFileOfAnEarlierReleaseIsRefilledWithItsOriginalBytes` and
-`chunkIsRestoredFromARowFileWithoutAnIndexFile`.
+`chunkIsRestoredFromARowFileWithoutAnIndexFile`. `chunkIsRestoredFromARowFileOfAnEarlierReleaseWithoutAnIndexFile` is expected to fail.

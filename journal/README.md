@@ -62,6 +62,7 @@ with its cost, and the test. The open ones are the README's [known issues](../RE
 | | [dashboard-diagnosis](dashboard-diagnosis.md) | Stragglers, and nodes after an election |
 | | [contradictions](contradictions.md) | Which of two conflicting statements of the manual holds |
 | Testing | [simulation](simulation.md) | The deterministic simulation |
+| | [unreachable-input-timeouts](unreachable-input-timeouts.md) | A waiting build that gave no reason |
 | | [seed-dependent-tests](seed-dependent-tests.md) | Scripted tests that failed on other seeds |
 | | [fault-testing](fault-testing.md) | Real processes and the history checker |
 | | [standard-load](standard-load.md) | Sizing range queries and checking answers at full size |

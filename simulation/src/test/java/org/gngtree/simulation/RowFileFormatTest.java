@@ -13,6 +13,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.gngtree.simulation.runtime.SimulatedFile;
 import org.gngtree.simulation.workload.DatasetClient;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores chunks through the ids in row files, and refills the row files of earlier releases, which have none. */
 class RowFileFormatTest {
@@ -39,18 +40,22 @@ class RowFileFormatTest {
         });
     }
 
+    @Test
+    @ExpectedToFail("K3: a row file of format 1 has no ids")
+    void chunkIsRestoredFromARowFileOfAnEarlierReleaseWithoutAnIndexFile() {
+        scenario.runChecks(ExecutionPlan.RowFiles.NONE, () -> {
+            scenario.buildVersionWithoutRowFileIds();
+            requireRestorationWithoutIndexFiles();
+        });
+    }
+
     /** The catalog lists neither the index files nor the manifest of a retired version. */
     @Test
     void retiredVersionReturnsItsRowsWithoutIndexFiles() {
         scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
             scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
             new DatasetClient(cluster, scripted.dataset).setRetention(1);
-            scenario.listRowFiles()
-                    .keySet()
-                    .forEach(name -> scenario.destroyFile(BlobNames.getSiblingName(name, BlobKind.INDEX)));
-            scenario.destroyFile(scripted.findFirstChunk().name());
-            restartWorkers();
-            scripted.convergence.awaitStorage();
+            requireRestorationWithoutIndexFiles();
         });
     }
 
@@ -88,6 +93,15 @@ class RowFileFormatTest {
 
             scripted.convergence.awaitStorage();
         });
+    }
+
+    private void requireRestorationWithoutIndexFiles() {
+        scenario.listRowFiles()
+                .keySet()
+                .forEach(name -> scenario.destroyFile(BlobNames.getSiblingName(name, BlobKind.INDEX)));
+        scenario.destroyFile(scripted.findFirstChunk().name());
+        restartWorkers();
+        scripted.convergence.awaitStorage();
     }
 
     private void restartWorkers() {
