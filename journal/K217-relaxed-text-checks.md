@@ -17,3 +17,6 @@ The refusal of [K182](K182-unsplit-header.md) no longer suggests `--header=false
 **Cost.** The valid files of those forms are refused: [K218](K218-valid-files-with-twins.md).
 
 **Tests.** `OrdinaryTextTest` and `TitleOrderTest`.
+
+**Regression,** found by an independent model tester (readers). So that an ignored column could move with its unit, `--ignore-column NAME` exempted every line below the header. `(s),(mA),(V)` after `(s),(V),(mA)`
+was then stored swapped. Only the ignored fields are now omitted (`TitleOrderTest.refusesReorderedUnitsBesideAnIgnoredColumn`).

@@ -117,6 +117,22 @@ class OverlappingFileIT extends ImportFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"100, 3, false", "5000, 250, true"})
+    void copyWithAdjacentEditedRowsIsRefused(int rowCount, int editedRowCount, boolean hasConstantAxis)
+            throws IOException {
+        for (int version = 1; version <= 2; version++) {
+            StringBuilder rows = new StringBuilder();
+            for (int row = 0; row < rowCount; row++) {
+                boolean isEdited = row >= 31 && row < 31 + editedRowCount;
+                rows.append(row + ".5," + (isEdited ? row * version : row) + (hasConstantAxis ? ".25,7.5\n" : ".25\n"));
+            }
+            writeFile(version + ".csv", rows.toString());
+        }
+
+        importNewFiles().assertFailure("another version");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 10, 100})
     void filteredCopyIsRefused(int omissionPeriod) throws IOException {
         writeFile("1.csv", formatRows(0, 3000));

@@ -47,15 +47,26 @@ public final class TitleOrderCheck {
                 || IntStream.range(1, indexes.length).anyMatch(axis -> indexes[axis] < indexes[axis - 1])) {
             return List.of();
         }
-        // The header is the last line with the name of an ignored column, whose unit moves with it.
-        boolean isHeaderIdentified =
-                layout.hasHeader() && !options.ignoredColumns().stream().allMatch(DecimalNumbers::isNumber);
-        return IntStream.range(0, isHeaderIdentified ? layout.headerIndex() : layout.preambleRecordCount())
+        return IntStream.range(0, layout.preambleRecordCount())
                 .filter(index -> index != layout.headerIndex() && canNameColumns(sample, layout, index))
-                .mapToObj(index -> String.join(" ", sample.records().get(index)))
+                .mapToObj(index -> String.join(" ", listFields(sample, layout, options, index)))
                 .map(title -> BOOLEAN_PARAMETER.matcher(title).replaceAll(""))
                 .filter(title ->
                         indexes.length > 1 && WORD.matcher(title).results().count() >= indexes.length)
+                .toList();
+    }
+
+    /** Below the header, omits the fields of ignored columns, which can move together with their units. */
+    private static List<String> listFields(CsvSample sample, CsvLayout layout, ReadOptions options, int index) {
+        List<String> fields = sample.getNames(index);
+        if (!layout.hasHeader()
+                || index < layout.headerIndex()
+                || fields.size() != layout.columnNames().size()
+                || options.ignoredColumns().stream().allMatch(DecimalNumbers::isNumber)) {
+            return sample.records().get(index);
+        }
+        return IntStream.of(layout.columns().vectorIndexes())
+                .mapToObj(fields::get)
                 .toList();
     }
 

@@ -111,6 +111,18 @@ class TitleOrderTest {
         assertThat(SampleRows.readValues(openFiles(texts, "\n", options))).containsExactly(1, 2, 3, 4);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "time,Channel A,Channel B\n(s),(V),(mA)\n9,1,2|time,Channel A,Channel B\n(s),(mA),(V)\n9,4,3",
+                "# time,a,b\n# a=width, b=height\n9,1,2|# time,a,b\n# a=height, b=width\n9,4,3"
+            })
+    void refusesReorderedUnitsBesideAnIgnoredColumn(String texts) {
+        ReadOptions options = new ReadOptions(List.of(), List.of("time"), null, null, null);
+
+        assertThatThrownBy(() -> openFiles(texts, "\n", options)).hasMessageContaining("in another order");
+    }
+
     @Test
     void suggestsHeaderOptionOnlyIfItDiscardsNoNames() {
         assertThatThrownBy(() -> openFiles("# Oslo Bergen\nlat lon|# Bergen Oslo\nlat lon", ReadOptions.DEFAULT))

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gngtree.core.shard.LabelChecksum;
 import org.gngtree.formats.VectorFile;
@@ -28,6 +30,28 @@ final class NewRows implements AutoCloseable {
 
     /** The hashes of the first rows of {@code file}, or of all. */
     record HashedFile(VectorFile file, MemorySegment hashes) {
+        /**
+         * Returns whether most of the first rows repeat a value of the previous row, as in a sorted file or a sparse signal.
+         * Constant axes count only if no axis varies.
+         */
+        boolean hasRepeatedValues() throws IOException {
+            int rowCount = (int) Math.min(file.rowCount(), BATCH_ROW_COUNT);
+            int dimension = file.dimension();
+            float[] values = StoredRows.readRows(file, 0, rowCount).values();
+            IntPredicate isRepeated = index -> Float.compare(values[index], values[index - dimension]) == 0;
+            int[] varyingAxes = IntStream.range(0, dimension)
+                    .filter(axis -> !IntStream.range(1, rowCount)
+                            .map(row -> row * dimension + axis)
+                            .allMatch(isRepeated))
+                    .toArray();
+            long repeatingRowCount = IntStream.range(1, rowCount)
+                    .filter(row -> IntStream.of(varyingAxes)
+                            .map(axis -> row * dimension + axis)
+                            .anyMatch(isRepeated))
+                    .count();
+            return varyingAxes.length == 0 || repeatingRowCount > rowCount / 2;
+        }
+
         long countHashes() {
             return hashes.byteSize() / Long.BYTES;
         }

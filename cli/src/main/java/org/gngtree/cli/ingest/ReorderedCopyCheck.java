@@ -11,7 +11,6 @@ import java.util.function.BiPredicate;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cli.ingest.AnchoredRows.Anchor;
 import org.gngtree.formats.VectorFile;
@@ -140,7 +139,7 @@ final class ReorderedCopyCheck {
 
     private void checkPartialCopies(List<ImportedFile> candidates) throws IOException {
         List<ImportedFile> matches = filterByOverlap(candidates, FIRST_SAMPLE_COUNT, (_, _) -> 0.25);
-        boolean canBeSparse = !matches.isEmpty() && hasRepeatedValues();
+        boolean canBeSparse = !matches.isEmpty() && hashed.hasRepeatedValues();
         matches = filterByOverlap(
                 matches,
                 CONFIRMING_SAMPLE_COUNT,
@@ -175,18 +174,6 @@ final class ReorderedCopyCheck {
                 StoredRowCheck.MIN_ORDERED_FRACTION * file.rowCount() / known.rowCount(),
                 MIN_SHARED_FRACTION,
                 StoredRowCheck.MIN_ORDERED_FRACTION);
-    }
-
-    /** Returns whether most of the first rows repeat a value of the previous row, as those of a sparse signal do. */
-    private boolean hasRepeatedValues() throws IOException {
-        int rowCount = (int) Math.min(file.rowCount(), NewRows.BATCH_ROW_COUNT);
-        int dimension = file.dimension();
-        float[] values = StoredRows.readRows(file, 0, rowCount).values();
-        return IntStream.range(1, rowCount)
-                        .filter(row -> IntStream.range(row * dimension, (row + 1) * dimension)
-                                .anyMatch(index -> Float.compare(values[index], values[index - dimension]) == 0))
-                        .count()
-                > rowCount / 2;
     }
 
     private List<ImportedFile> filterBySamples(

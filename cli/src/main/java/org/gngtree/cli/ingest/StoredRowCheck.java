@@ -135,11 +135,12 @@ final class StoredRowCheck {
                         || matchesSamples(known, firstRow, firstKnownRow, confirmingCount, rowCount / confirmingCount))
                 && (rowCount > MAX_REFERENCE_ROW_COUNT
                         || matchesLastRows(firstRow + commonRowCount, known, firstKnownRow + commonRowCount))
-                && matchesRunBoundaries(
-                        new Alignment(known, firstKnownRow - firstRow),
-                        firstRow,
-                        confirmingCount,
-                        rowCount / confirmingCount)) {
+                && (!hashed.hasRepeatedValues()
+                        || matchesRunBoundaries(
+                                new Alignment(known, firstKnownRow - firstRow),
+                                firstRow,
+                                confirmingCount,
+                                rowCount / confirmingCount))) {
             throw storedRows.createError(
                     hashed.file(),
                     known,
