@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.gngtree.cli.loopback.FreePorts;
 
 /** A SeaweedFS process on loopback, whose S3 gateway requires {@link #ACCESS_KEY_ID} and {@link #SECRET_ACCESS_KEY}. */
 final class SeaweedServer implements AutoCloseable {
@@ -88,16 +87,14 @@ final class SeaweedServer implements AutoCloseable {
         process.destroyForcibly().waitFor();
     }
 
-    private void allocatePorts() throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        for (String service : List.of("master", "volume", "filer", "s3")) {
+    /** An outgoing connection could take an ephemeral port before the server binds it. */
+    private void allocatePorts() {
+        List<String> services = List.of("master", "volume", "filer", "s3");
+        int firstPort = FreePorts.findFreeRange(2 * services.size());
+        for (String service : services) {
             for (String option : List.of(".port", ".port.grpc")) {
-                sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-                ports.put(service + option, sockets.getLast().getLocalPort());
+                ports.put(service + option, firstPort + ports.size());
             }
-        }
-        for (ServerSocket socket : sockets) {
-            socket.close();
         }
     }
 
