@@ -162,7 +162,26 @@ class GngTreeClientTest {
             Thread.sleep(3000);
             return SUCCESS;
         });
+        node.reportActivity(true);
 
+        assertSlowCallIsSentOnce(node);
+    }
+
+    /** Four probes take the failover timeout of 2 s. An unconfirmed call ends after 30 request timeouts, which are 3 s. */
+    @Test
+    void waitsForSlowCallThatProbesDoNotConfirm() throws IOException {
+        CompletableFuture<FakeNode> node = new CompletableFuture<>();
+        node.complete(cluster.addNode(request -> {
+            for (int probeCount = 0; probeCount < 4; probeCount++) {
+                node.join().awaitProbe();
+            }
+            return SUCCESS;
+        }));
+
+        assertSlowCallIsSentOnce(node.join());
+    }
+
+    private void assertSlowCallIsSentOnce(FakeNode node) {
         cluster.createClient(options -> options.withRequestTimeout(Duration.ofMillis(100)))
                 .generateDataset("prints", GENERATE_REQUEST, null);
 
