@@ -63,8 +63,22 @@ public final class Browser implements AutoCloseable {
         driver.get(url);
     }
 
+    /**
+     * Clicks the center of an element, and fails if another one covers it. One script locates and clicks it, because a
+     * refresh can move it between these two steps of {@link WebElement#click}.
+     */
     public void clickElement(String selector) throws InterruptedException {
-        awaitElement(selector).click();
+        awaitElement(selector);
+        runScript("""
+                const element = document.querySelector(arguments[0]);
+                element.scrollIntoView({ block: 'nearest' });
+                const { x, y, width, height } = element.getBoundingClientRect();
+                const target = document.elementFromPoint(x + width / 2, y + height / 2);
+                if (!element.contains(target)) {
+                  throw new Error(`${arguments[0]} is covered by ${target?.cloneNode().outerHTML}`);
+                }
+                element.focus();
+                target.click();""", selector);
     }
 
     public void selectOption(String value) {

@@ -237,9 +237,9 @@ class QueryFormIT extends DashboardFixture {
         browser.openPage(getEndpoint() + "/health");
         browser.runScript("history.back()");
         browser.awaitText("#tree-details", "10 rows");
+        browser.awaitElement("[name=radius]");
         assertThat(browser.runScript("return document.querySelector('[name=type]').value"))
                 .isEqualTo("radius");
-        assertThat(browser.isVisible("[name=radius]")).isTrue();
         assertThat(browser.isVisible("[name=k]")).isFalse();
     }
 

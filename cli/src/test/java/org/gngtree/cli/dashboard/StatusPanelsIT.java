@@ -120,6 +120,18 @@ class StatusPanelsIT extends DashboardFixture {
     }
 
     @Test
+    void keepsTheHeightOfAnEmptyTimelineWhileItLoads() throws InterruptedException {
+        String heightScript = "return document.getElementById('timeline').offsetHeight";
+        CompletableFuture<String> builds = api.deferReply("listBuilds");
+        openDashboard();
+        browser.awaitElement("#content");
+        Object initialHeight = browser.runScript(heightScript);
+        builds.complete("[]");
+        browser.awaitText("#stragglers", "No build is running or committed.");
+        assertThat(browser.runScript(heightScript)).isEqualTo(initialHeight);
+    }
+
+    @Test
     void countsEveryRunningBuild() throws InterruptedException {
         api.setBuilds(formatBuild(1, "prints", RUNNING + 0.25), formatBuild(2, "textures", RUNNING + 0.5));
         openDashboard();
