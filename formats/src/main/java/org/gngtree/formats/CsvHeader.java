@@ -8,6 +8,10 @@ import java.util.stream.IntStream;
 
 /** Finds the header of delimited text among its titles, comments and units. See journal/K97-units-replace-header.md. */
 final class CsvHeader {
+    /** No option can select a column whose name is repeated. */
+    static final String POSITIONAL_ADVICE =
+            "pass --header=false, which names the columns 1, 2 and so on, and does not check their order";
+
     /** A metric or other common unit with an optional exponent. A final {@code Mg} is magnesium. */
     private static final String UNIT_SYMBOL =
             "(?!Mg$)([GMkhdcmunp\u00b5\u03bc]?(m|g|s|l|L|Hz|Pa|N|J|W|V|A|K|mol|bar|rad|eV|Da|B)"
@@ -51,7 +55,9 @@ final class CsvHeader {
                         : isDistantHeader(csvSample, index, valuesIndex, options))
                 .boxed()
                 .toList();
-        if (!candidates.isEmpty()) {
+        boolean hasOnlyMetadata = options.hasHeader() == null
+                && candidates.stream().allMatch(index -> TitleLines.isMetadataAboveRows(csvSample, index));
+        if (!candidates.isEmpty() && !hasOnlyMetadata) {
             int index = selectHeader(location, csvSample, candidates, values.size(), options);
             if (options.vectorColumns().isEmpty()) {
                 checkUnnamedColumns(location, csvSample, index, valuesIndex);
@@ -101,6 +107,8 @@ final class CsvHeader {
                         .anyMatch(name ->
                                 !name.isEmpty() && ColumnSelection.indexOfName(options.columnOrder(), name) >= 0));
         remaining = preferMatches(remaining, index -> !sample.resemblesSentence(index));
+        int lastCandidate = remaining.getLast();
+        remaining = preferMatches(remaining, index -> !TitleLines.hasMetadataKey(sample, index, lastCandidate));
         int firstIndex = remaining.getFirst();
         List<Integer> withoutUnits =
                 preferMatches(remaining, index -> index == firstIndex || !resemblesUnits(sample.getNames(index)));
@@ -164,6 +172,28 @@ final class CsvHeader {
         }
     }
 
+    /** A lone name such as {@code ,Results} can be a title. A row index rarely holds fractions, or starts below a blank line. */
+    static void checkIndentedTitle(String location, CsvSample sample, int headerIndex, List<String> names)
+            throws InvalidVectorFileException {
+        int unnamedCount = (int) names.stream().takeWhile(String::isEmpty).count();
+        if (unnamedCount == names.size() - 1
+                && !DecimalNumbers.isNumber(names.getLast())
+                && sample.records().get(sample.findFirstValues()).stream()
+                        .limit(unnamedCount)
+                        .anyMatch(DecimalNumbers::isNumber)
+                && (sample.hasBlankLineBetween(headerIndex, headerIndex + 1)
+                        || IntStream.range(0, unnamedCount)
+                                .mapToObj(sample::listColumn)
+                                .flatMap(List::stream)
+                                .anyMatch(DecimalNumbers::isFraction))) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "has " + DecimalNumbers.quoteText(names.getLast())
+                            + " above its last column only, which can be a title or a header with an unnamed row index;"
+                            + " pass --header=false to read all columns, or --header=true to read only the last");
+        }
+    }
+
     private static boolean startsWithDistinctIntegers(CsvSample sample, int valuesIndex) {
         List<String> fields = IntStream.range(valuesIndex, sample.records().size())
                 .filter(index -> !sample.isComment(index))
@@ -192,7 +222,9 @@ final class CsvHeader {
                         + DecimalNumbers.quoteText(ColumnSelection.formatNames(sample.getNames(firstIndex)))
                         + " and "
                         + DecimalNumbers.quoteText(ColumnSelection.formatNames(sample.getNames(secondIndex)))
-                        + "; list the coordinates with --vector-column, or remove one line");
+                        + (hasDistinctNames(sample.getNames(secondIndex))
+                                ? "; list the coordinates with --vector-column, or remove one line"
+                                : "; remove one line, or " + POSITIONAL_ADVICE));
     }
 
     /** A comment such as {@code # Smith, Jones} can be a sentence or a header, which matters only if it moves an axis. */

@@ -88,6 +88,9 @@ record CsvLayout(
                 index -> index < firstRow.size() && firstRow.get(index).startsWith("["),
                 headerIndex >= 0 ? options : options.withColumnOrder(List.of()));
         checkFirstCoordinate(location, headerNames, columns);
+        if (columns.isAllScalars() && options.hasHeader() == null) {
+            CsvHeader.checkIndentedTitle(location, csvSample, headerIndex, headerNames);
+        }
         // A leading record that resembles a comment is a row if its first field is a label.
         int firstRowIndex = IntStream.range(headerIndex + 1, dataIndex)
                 .filter(index -> Arrays.stream(columns.vectorIndexes())
@@ -115,14 +118,7 @@ record CsvLayout(
         }
         HeaderLevels.checkRepeatedNames(location, csvSample, headerIndex, names, columns.vectorIndexes());
         NumericHeaderCheck.checkRowBelowNames(location, names, rows, columns.vectorIndexes());
-        if (headerIndex < 0 && options.hasHeader() == null) {
-            NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
-        } else if (headerIndex >= 0
-                && headerIndex < valuesIndex
-                && options.vectorColumns().isEmpty()
-                && canBeTitle(csvSample, headerIndex, valuesIndex, options)) {
-            NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
-        }
+        checkNumericHeader(location, csvSample, headerIndex, rows, columns, options);
         return Optional.of(new CsvLayout(
                 separator,
                 detectDecimalMark(location, listNumbers(sample.subList(dataIndex, sample.size()), columns), options),
@@ -136,6 +132,29 @@ record CsvLayout(
 
     boolean hasHeader() {
         return headerIndex >= 0;
+    }
+
+    /** Refuses a first row that can be the header, if no line above it is certainly one. */
+    private static void checkNumericHeader(
+            String location,
+            CsvSample csvSample,
+            int headerIndex,
+            List<List<String>> rows,
+            ColumnSelection columns,
+            ReadOptions options)
+            throws InvalidVectorFileException {
+        int valuesIndex = csvSample.findFirstValues();
+        if (headerIndex < 0 && options.hasHeader() == null) {
+            if (IntStream.range(0, valuesIndex).anyMatch(index -> TitleLines.isMetadataAboveRows(csvSample, index))) {
+                NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
+            }
+            NumericHeaderCheck.checkFirstRow(location, rows, columns.vectorIndexes());
+        } else if (headerIndex >= 0
+                && headerIndex < valuesIndex
+                && options.vectorColumns().isEmpty()
+                && canBeTitle(csvSample, headerIndex, valuesIndex, options)) {
+            NumericHeaderCheck.checkRowBelowTitle(location, rows, columns.vectorIndexes());
+        }
     }
 
     /** Returns whether record {@code headerIndex} can be a title or metadata above a header of numbers. */

@@ -3,14 +3,12 @@ package org.gngtree.formats;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.gngtree.formats.storage.InputFile;
 
 /** Reads delimited text. A selected field holds one number or a bracketed list of numbers. */
@@ -23,6 +21,7 @@ final class CsvReader extends RecordReader {
     private final CsvRecords records;
     private final SkippedLineCheck skippedLineCheck;
     private final TruncationCheck truncationCheck;
+    private final EmptyColumnCheck emptyColumnCheck;
     private final boolean checksQuotedLines;
     private final int[] otherCandidates;
 
@@ -43,6 +42,7 @@ final class CsvReader extends RecordReader {
         checksQuotedLines = options.hasQuotes() == null;
         Arrays.stream(layout.columns().vectorIndexes()).forEach(vectorColumns::set);
         truncationCheck = new TruncationCheck(location, layout);
+        emptyColumnCheck = new EmptyColumnCheck(location, layout);
         records =
                 new CsvRecords(truncationCheck.observeStream(TextInput.openStream(input)), layout.separator(), options);
         skippedLineCheck = new SkippedLineCheck(location, layout, sample, records);
@@ -170,7 +170,11 @@ final class CsvReader extends RecordReader {
                 } else {
                     skippedLineCheck.checkBlankLines(isRow, getRowNumber());
                 }
+                if (recordIndex == layout.headerIndex()) {
+                    emptyColumnCheck.setHeader(records.getWrittenFields());
+                }
                 if (isRow) {
+                    emptyColumnCheck.addRow(records.getWrittenFields());
                     truncationCheck.addRow(fields, records.getWrittenFields().size());
                     if (firstFields.isEmpty()) {
                         firstFields = fields;
@@ -190,6 +194,7 @@ final class CsvReader extends RecordReader {
         }
         checkLastRow();
         truncationCheck.checkLastRow();
+        emptyColumnCheck.checkRows();
         return List.of();
     }
 
@@ -218,30 +223,8 @@ final class CsvReader extends RecordReader {
 
     /** Returns whether row 0 is padded with spaces, and each field starts or ends at the same offset as its counterpart there. */
     private boolean isAlignedWithFirstRow(List<String> writtenFields) {
-        List<FieldSpan> firstSpans = FieldSpan.listSpans(firstWrittenFields);
-        List<FieldSpan> spans = FieldSpan.listSpans(writtenFields);
         return !firstWrittenFields.subList(0, firstFields.size()).equals(firstFields)
-                && spans.size() <= firstSpans.size()
-                && IntStream.range(0, spans.size())
-                        .allMatch(index -> spans.get(index).start()
-                                        == firstSpans.get(index).start()
-                                || spans.get(index).end()
-                                        == firstSpans.get(index).end());
-    }
-
-    /** The offsets of a field in a space-separated line. */
-    private record FieldSpan(int start, int end) {
-        static List<FieldSpan> listSpans(List<String> writtenFields) {
-            List<FieldSpan> spans = new ArrayList<>();
-            int offset = 0;
-            for (String field : writtenFields) {
-                if (!field.isEmpty()) {
-                    spans.add(new FieldSpan(offset, offset + field.length()));
-                }
-                offset += field.length() + 1;
-            }
-            return spans;
-        }
+                && FieldSpan.areAligned(writtenFields, firstWrittenFields);
     }
 
     /** Without a header, only the sample has shown that the leading columns hold no data. */

@@ -41,6 +41,7 @@ record CsvSample(
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[\t;,|\"]");
     private static final Pattern DOUBLED_LINE_END = Pattern.compile("[^\r\n]*+\r\r\n");
     private static final Pattern COUNT_NAME = Pattern.compile("(?i)# of ");
+    private static final Pattern COMMA_FRACTION = Pattern.compile("[-+]?\\d*,\\d+([eE][-+]?\\d+)?");
     private static final int SAMPLE_BYTES = 256 << 10;
     private static final int SAMPLE_RECORD_COUNT = 100;
     private static final int GROWTH_FACTOR = 8;
@@ -78,12 +79,34 @@ record CsvSample(
         }
         CsvSample best = selectBest(candidates);
         if (best.findFirstValues() < best.records.size()) {
+            if (best.separator == ',' && options.hasDecimalComma() == null) {
+                checkDecimalCommas(location, best, candidates.getLast());
+            }
             return best;
         }
         return candidates.stream()
                 .filter(sample -> !sample.hasInvalidQuotes)
                 .findFirst()
                 .orElseThrow(() -> new InvalidVectorFileException(location, 0, CsvRecords.INVALID_QUOTES));
+    }
+
+    /** Without a header that confirms the comma, {@code ,5 ,75} can be two fractions, and {@code Oslo 0,25} a label and a fraction. */
+    private static void checkDecimalCommas(String location, CsvSample commaSample, CsvSample spaceSample)
+            throws InvalidVectorFileException {
+        List<List<String>> rows = spaceSample.listRows();
+        if (commaSample.findHeaderEnd() == 0
+                && rows.stream().flatMap(row -> row.stream().skip(1)).anyMatch(field -> field.contains(","))
+                && rows.stream().allMatch(row -> row.size() == rows.getFirst().size())
+                && rows.stream()
+                        .flatMap(List::stream)
+                        .allMatch(field -> field.contains(",")
+                                ? COMMA_FRACTION.matcher(field).matches()
+                                : !DecimalNumbers.isFraction(field))) {
+            throw new InvalidVectorFileException(
+                    location,
+                    "can be separated by commas, or by spaces with decimal commas;"
+                            + " pass --decimal-comma=true or --decimal-comma=false");
+        }
     }
 
     /** Returns the index of the first record with a value below the leading comments, or the number of records. */
@@ -115,13 +138,32 @@ record CsvSample(
         return separator == ' ' || (spacedRecords.get(index) && !spacedRecords.get(index + 1));
     }
 
-    /** Recognizes {@code Operator:,Smith} and a line above the section {@code [Data]}. */
-    boolean isMetadata(int index, int valuesIndex) {
+    /** Returns field {@code column} of each sampled row. */
+    List<String> listColumn(int column) {
+        return listRows().stream()
+                .map(fields -> column < fields.size() ? fields.get(column) : "")
+                .toList();
+    }
+
+    private List<List<String>> listRows() {
+        return records.stream()
+                .skip(findFirstValues())
+                .filter(fields -> !CsvRecords.isComment(fields, separator))
+                .toList();
+    }
+
+    /** Recognizes {@code Operator:,Smith}. */
+    boolean isKeyValuePair(int index) {
         List<String> fields =
                 getNames(index).stream().dropWhile(String::isEmpty).toList();
-        return (fields.size() == 2
-                        && fields.getFirst().endsWith(":")
-                        && !fields.getLast().endsWith(":"))
+        return fields.size() == 2
+                && fields.getFirst().endsWith(":")
+                && !fields.getLast().endsWith(":");
+    }
+
+    /** Recognizes a key with its value, and a line above the section {@code [Data]}. */
+    boolean isMetadata(int index, int valuesIndex) {
+        return isKeyValuePair(index)
                 || records.subList(index, valuesIndex).stream()
                         .anyMatch(line -> line.size() == 1 && line.getFirst().equalsIgnoreCase("[Data]"));
     }

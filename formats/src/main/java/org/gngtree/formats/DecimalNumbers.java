@@ -53,6 +53,10 @@ final class DecimalNumbers {
         return NUMBER.matcher(text).matches();
     }
 
+    static boolean isFraction(String text) {
+        return isNumber(text) && countFractionCharacters(text) > 0;
+    }
+
     /** Such a number is never parsed, but shows that its line is a row. */
     static boolean isGroupedNumber(String text) {
         return GROUPED_NUMBER.matcher(text).matches();

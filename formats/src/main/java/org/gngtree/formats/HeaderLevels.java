@@ -149,7 +149,8 @@ record HeaderLevels(List<String> names, int lastIndex) {
                     throw new InvalidVectorFileException(
                             location,
                             "has several columns named " + DecimalNumbers.quoteText(names.get(column))
-                                    + ", which only another header line distinguishes; write one header line with distinct names");
+                                    + ", which only another header line distinguishes; write one header line with distinct names, or "
+                                    + CsvHeader.POSITIONAL_ADVICE);
                 }
             }
         }

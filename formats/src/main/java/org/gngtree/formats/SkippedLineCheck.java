@@ -22,6 +22,7 @@ final class SkippedLineCheck {
 
     private final String location;
     private final CsvLayout layout;
+    private final CsvSample sample;
     private final CsvRecords records;
     private final int columnCount;
     private final boolean hasLabelsWithCommentMark;
@@ -34,6 +35,7 @@ final class SkippedLineCheck {
     SkippedLineCheck(String location, CsvLayout layout, CsvSample sample, CsvRecords records) {
         this.location = location;
         this.layout = layout;
+        this.sample = sample;
         this.records = records;
         columnCount = layout.columnNames().size();
         canHaveNullRows = !layout.columnNames().getFirst().isEmpty();
@@ -113,22 +115,32 @@ final class SkippedLineCheck {
         List<String> coordinates = getCoordinates(fields, layout.columns().vectorIndexes());
         boolean hasText = recordIndex == layout.headerIndex()
                 ? !coordinates.stream().allMatch(DecimalNumbers::isPlaceholder)
-                : coordinates.stream().anyMatch(SkippedLineCheck::isText);
+                : coordinates.stream().anyMatch(SkippedLineCheck::isText) && !hasEmptyCoordinates();
         // A spreadsheet pads a comment with separators.
         boolean isPaddedComment = hasAllFields
                 && fields.size() < columnCount
                 && layout.separator() != ' '
                 && CsvRecords.isComment(fields, layout.separator())
                 && !hasLabelsWithCommentMark;
-        if (canBeRow && !endsLevels && !hasText && !isPaddedComment && !isDimensionlessUnits(fields)) {
+        if (canBeRow
+                && !endsLevels
+                && !hasText
+                && !isPaddedComment
+                && !isDimensionlessUnits(fields)
+                && (layout.hasHeader() || !TitleLines.isPaddedTitle(sample, (int) recordIndex))) {
             throw createError(
                     0,
                     records.getLineNumber(),
-                    "has no value in the columns of the vector; every value must be a finite number. If the line holds a title or units, remove it");
+                    "has no value in the columns of the vector; every value must be a finite number. Skipping such a row would shift the later ids; if the line "
+                            + (coordinates.stream().allMatch(String::isEmpty) ? "is a title" : "holds units")
+                            + ", delete it");
         }
         boolean isTitle =
                 !isComment && recordIndex != layout.headerIndex() && (fields.size() != columnCount || columnCount == 1);
-        if (isTitle || records.getSkippedLines().containsKey(columnCount)) {
+        // One final separator can be the punctuation of a comment.
+        if (isTitle
+                || (isPaddedComment && fields.size() < columnCount - 1)
+                || records.getSkippedLines().containsKey(columnCount)) {
             canHaveNullRows = false;
         }
     }
@@ -149,17 +161,31 @@ final class SkippedLineCheck {
                     rowNumber,
                     nullRowLine,
                     "has only empty fields, so it can be a row of missing values, which must be finite numbers, or an"
-                            + " empty row of a spreadsheet. Fill in or delete such lines; later rows are numbered without the deleted ones");
+                            + " empty row of a spreadsheet. Fill in or delete such lines"
+                            + (columnCount > 1
+                                    ? " or, to skip them all, add a title line of one word at the top of the file"
+                                    : "")
+                            + "; later rows are numbered without the deleted or skipped ones");
         }
     }
 
-    /** A writer that marks missing values with a dash would mark the missing label too. */
+    /** Between spaces, empty coordinates move a later label into their columns. */
+    private boolean hasEmptyCoordinates() {
+        List<String> writtenFields = records.getWrittenFields();
+        return writtenFields.size() == columnCount
+                && getCoordinates(writtenFields, layout.columns().vectorIndexes()).stream()
+                        .allMatch(String::isEmpty);
+    }
+
+    /** A writer that marks missing values with a dash would mark the missing label too, unless the rows have empty labels. */
     private boolean isDimensionlessUnits(List<String> fields) {
         int labelIndex = layout.columns().labelIndex();
         return labelIndex >= 0
                 && IntStream.range(0, fields.size())
                         .allMatch(index -> CsvRecords.stripField(fields.get(index))
-                                .matches(index == labelIndex ? "(?i)(units?)?" : "-?"));
+                                .matches(index == labelIndex ? "(?i)(units?)?" : "-?"))
+                && !sample.listColumn(labelIndex)
+                        .contains(labelIndex < fields.size() ? CsvRecords.stripField(fields.get(labelIndex)) : "");
     }
 
     private static List<String> getCoordinates(List<String> fields, int[] vectorIndexes) {

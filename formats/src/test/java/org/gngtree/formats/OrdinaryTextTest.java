@@ -36,6 +36,31 @@ class OrdinaryTextTest {
                 Arguments.of("Report,Draft\n\nNa,Mg\n" + ROWS, null, "Na,Mg"),
                 Arguments.of("# Glass spectra\n# Na Mg\n1 2\n3 4\n", null, "Na,Mg"),
                 Arguments.of("# exported,,\n" + LABELLED_ROWS, "1", ""),
+                Arguments.of("Operator,Smith\nx,y\n1,2\n3,4\n", null, "x,y"),
+                Arguments.of("Operator,Smith\nNa,K\n1,2\n3,4\n", null, "Na,K"),
+                Arguments.of("Operator:,Smith\nNa,K\n" + ROWS, null, "Na,K"),
+                Arguments.of("Report,Draft\nSite,Oslo\nwidth,height\n" + ROWS, null, "width,height"),
+                Arguments.of("# site,Oslo,spring,dry\nN,P,K,S\n" + ROW, null, "N,P,K,S"),
+                Arguments.of("Site:,Oslo\n" + ROWS, null, ""),
+                Arguments.of(",Operator:,Smith\n,Site:,Oslo\n,1,2\n,3,4\n", null, ""),
+                Arguments.of("Lake survey,,\n,,\n" + LABELLED_ROWS, "1", ""),
+                Arguments.of("Lake survey;;\nOslo;;\n\na;1;2\nb;3;4\n", "1", ""),
+                Arguments.of("Results,\ns1,1\ns2,2\ns3,3\ns4,4\n", "1", ""),
+                Arguments.of("# exported,,\nname,x,y\n,,\n" + LABELLED_ROWS, "name", "x,y"),
+                // Headers that resemble metadata
+                Arguments.of("site,depth\n" + ROWS, null, "site,depth"),
+                Arguments.of("site,depth\ncode,m\n1,2\n3,4\n", null, "site,depth"),
+                Arguments.of("Site,Depth\nmm,kg\n" + ROWS, null, "Site,Depth"),
+                Arguments.of("Time:,Value\n" + ROWS, null, "Time:,Value"),
+                Arguments.of("temperature,voltage\nC,V\n" + ROWS, null, "temperature,voltage"),
+                Arguments.of("Time:,Value\ns,V\n" + ROWS, null, "Time:,Value"),
+                Arguments.of(",Site:,Value\n7,1,2\n5,3,4\n", null, "Site:,Value"),
+                // Aligned text
+                Arguments.of("  x width\n1.0   2.0\n3.0   4.0\n", null, "x,width"),
+                Arguments.of(" x y\n+1  2\n 3  4\n", null, "x,y"),
+                Arguments.of(" 1001 1 2\n 1002 3 4\n", "1", ""),
+                Arguments.of("x ,y\n1 ,2\n3 ,4\n", null, "x,y"),
+                Arguments.of("1 , 2\n3 , 4\n", null, ""),
                 // Units
                 Arguments.of("name,x,y\nunit,-,-\n" + LABELLED_ROWS, "name", "x,y"),
                 Arguments.of("bulk,dry\nMg/m3,t/ha\n" + ROWS, null, "bulk,dry"),
@@ -71,6 +96,30 @@ class OrdinaryTextTest {
     static Stream<Arguments> listAmbiguousFiles() {
         return Stream.of(
                 Arguments.of("control,,treated,\nOD,OD,OD,OD\n" + ROW, null, "another header line"),
+                Arguments.of("width,height\nGroup,Control\n" + ROWS, null, "two lines"),
+                Arguments.of("width,height\nCH1,CH2\n" + ROWS, null, "two lines"),
+                Arguments.of("site,turbidity\ncode,NTU\n1,2\n", null, "two lines"),
+                Arguments.of("site,Oslo,Bergen\nelement,Fe,Zn\n0.5,1.5,2.5\n", null, "two lines"),
+                Arguments.of("# force,viscosity,temperature\nN,P,K\n1.5,2,3\n", null, "two lines"),
+                Arguments.of("Blank,,\ns1,1,2\ns2,3,4\ns3,5,6\n", "1", "has no value"),
+                Arguments.of("Oslo,,\n,,\nBergen,1,2\n", "1", "has no value"),
+                Arguments.of("Blank,,\n,,\ns1,1,2\n,3,4\n", "1", "has no value"),
+                Arguments.of("Blank,,\n\ns1,1,2\n\ns2,3,4\n", "1", "has no value"),
+                Arguments.of("Blank,-,-\n,,\n" + LABELLED_ROWS, "1", "has no column '1'"),
+                Arguments.of("Site,Depth\nNTU,PSU\n" + ROWS, null, "two lines"),
+                Arguments.of(",Results\n,\n16,10\n", null, "a title or a header"),
+                Arguments.of("Oslo 0,25\nBergen 1,5\n", "1", "--decimal-comma"),
+                Arguments.of("x y name\n  Oslo\n1 2 Bergen\n", "name", "has no value"),
+                Arguments.of("Results,,\n,,\nBlank,,\n" + LABELLED_ROWS, "1", "(line 3) has no value"),
+                Arguments.of("Annual report,,\nMemo,1,2\nA letter,3,4\nMemo,5,6\n", "1", "has no value"),
+                Arguments.of("# Oslo, Norway,\nname,x,y\n,,\n" + LABELLED_ROWS, "name", "only empty fields"),
+                Arguments.of(",Results\n1.5,2.5\n", null, "a title or a header"),
+                Arguments.of(" x y name\n0.5 1.5 2.5 \n", "name", "an empty column"),
+                Arguments.of(" name x y\n0  1.5 2.5\n1  3.5 4.5\n", "name", "an empty column"),
+                Arguments.of(" 1.5 2.5\n 3.5 4.5\n", "1", "an empty column"),
+                Arguments.of(",5 ,75\n", null, "--decimal-comma"),
+                Arguments.of("1,5 ,75\n2,25 ,5\n", null, "--decimal-comma"),
+                Arguments.of("name,x\n,-\n,55\n", "name", "has no value"),
                 Arguments.of("left,,,right\nx,y,x,y\n" + ROW, null, "two lines"),
                 Arguments.of(",<0.01,<0.05\n1,0.5,0.25\n", null, "--header=true"),
                 Arguments.of("# Measured in Oslo,\n# by Smith\nx,y\n1,2\n,\n3,4\n", null, "only empty fields"),
@@ -139,21 +188,64 @@ class OrdinaryTextTest {
         }
     }
 
-    @Test
-    @ExpectedToFail("K7: between spaces, an unnamed index and an empty column have the form of aligned text")
-    void readsUnnamedIndexBesideAnEmptyColumn() throws IOException {
-        assertThat(SampleRows.readValues(openText(" x y name\n0.5 1.5 2.5 \n", "name")))
-                .containsExactly(1.5f, 2.5f);
+    /** The text, and the option that its refusal names. */
+    static Stream<Arguments> listDecidingOptions() {
+        return Stream.of(
+                Arguments.of("Report,,,Page one\nx,y,x,y\n" + ROW, "--header", false),
+                Arguments.of("Size,,Mass,\nv,v,v,v\n" + ROW, "--header", false),
+                Arguments.of(",Results\n" + ROWS, "--header", false),
+                Arguments.of(",x\n0.5,1\n1.5,2\n2.5,3\n3.5,4\n", "--header", true),
+                Arguments.of(",1e1 ,2e1\n,3e1 ,4e1\n", "--decimal-comma", true),
+                Arguments.of("1 ,2\n3 ,4\n", "--decimal-comma", false));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listDecidingOptions")
+    void readsFileWithTheSuggestedOption(String text, String option, Boolean value) throws IOException {
+        boolean isHeaderOption = option.equals("--header");
+        ReadOptions options = new ReadOptions(
+                List.of(), List.of(), null, isHeaderOption ? value : null, isHeaderOption ? null : value);
+        Path file = Files.writeString(directory.resolve("a.csv"), text);
+
+        assertThatThrownBy(() -> SampleRows.openFile(file, ReadOptions.DEFAULT))
+                .hasMessageContaining(option + "=" + value);
+        assertThat(SampleRows.readValues(file, options)).containsExactly(1, 2, 3, 4);
+    }
+
+    /** The text, its label column, the edit that its refusal names, and the edited text. */
+    static Stream<Arguments> listSuggestedEdits() {
+        return Stream.of(
+                Arguments.of("x,y\n-,-\n" + ROWS, null, "units, delete it", "x,y\n" + ROWS),
+                Arguments.of("Glass,,\n" + LABELLED_ROWS, "1", "title, delete it", LABELLED_ROWS),
+                Arguments.of("x;y\n;\n1;2\n;\n3;4\n", null, "add a title line", "Glass\nx;y\n;\n1;2\n;\n3;4\n"),
+                Arguments.of("1.0,2\n,\n3,4\n", null, "add a title line", "Glass\n1.0,2\n,\n3,4\n"),
+                Arguments.of("x\n1\n\n2\n3\n4\n", null, "delete such lines;", "x\n1\n2\n3\n4\n"));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listSuggestedEdits")
+    void readsFileAfterTheSuggestedEdit(String text, String labelColumn, String advice, String editedText)
+            throws IOException {
+        assertThatThrownBy(() -> openText(text, labelColumn)).hasMessageContaining(advice);
+        assertThat(SampleRows.readValues(openText(editedText, labelColumn))).containsExactly(1, 2, 3, 4);
     }
 
     @Test
-    @ExpectedToFail("K7: a title in the second of two columns has the form of a header with an unnamed index")
+    void skipsPaddedTitleWithoutAHeader() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "Glass,,\n,,\n" + LABELLED_ROWS);
+
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of(), "1", false, null)))
+                .containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K7: a title in the second of two columns has the form of a header with an unnamed index of integers")
     void readsFirstColumnBelowAnIndentedTitle() throws IOException {
-        assertThat(SampleRows.readValues(openText(",Results\n1.5,2.5\n", null))).containsExactly(1.5f, 2.5f);
+        assertThat(SampleRows.readValues(openText(",Results\n15,2.5\n", null))).containsExactly(15, 2.5f);
     }
 
     @Test
-    @ExpectedToFail("K218: metadata above the header has the form of a header above unknown units")
     void readsHeaderBelowUnmarkedMetadata() throws IOException {
         assertThat(openText("Operator,Smith\nx,y\n" + ROWS, null).getColumnNames())
                 .containsExactly("x", "y");
