@@ -22,6 +22,7 @@ final class CsvReader extends RecordReader {
     private final SkippedLineCheck skippedLineCheck;
     private final TruncationCheck truncationCheck;
     private final EmptyColumnCheck emptyColumnCheck;
+    private final RepeatedHeaderCheck repeatedHeaderCheck;
     private final boolean checksQuotedLines;
     private final int[] otherCandidates;
 
@@ -43,6 +44,7 @@ final class CsvReader extends RecordReader {
         Arrays.stream(layout.columns().vectorIndexes()).forEach(vectorColumns::set);
         truncationCheck = new TruncationCheck(location, layout);
         emptyColumnCheck = new EmptyColumnCheck(location, layout);
+        repeatedHeaderCheck = new RepeatedHeaderCheck(location, layout, sample);
         records =
                 new CsvRecords(truncationCheck.observeStream(TextInput.openStream(input)), layout.separator(), options);
         skippedLineCheck = new SkippedLineCheck(location, layout, sample, records);
@@ -174,6 +176,7 @@ final class CsvReader extends RecordReader {
                     emptyColumnCheck.setHeader(records.getWrittenFields());
                 }
                 if (isRow) {
+                    repeatedHeaderCheck.checkRow(fields, getRowNumber(), getLineNumber());
                     emptyColumnCheck.addRow(records.getWrittenFields());
                     truncationCheck.addRow(fields, records.getWrittenFields().size());
                     if (firstFields.isEmpty()) {

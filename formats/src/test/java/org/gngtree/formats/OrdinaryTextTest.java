@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file is refused only if another one of its form would be misread. See journal/import-compatibility.md. */
@@ -228,6 +229,37 @@ class OrdinaryTextTest {
             throws IOException {
         assertThatThrownBy(() -> openText(text, labelColumn)).hasMessageContaining(advice);
         assertThat(SampleRows.readValues(openText(editedText, labelColumn))).containsExactly(1, 2, 3, 4);
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @ValueSource(
+            strings = {
+                ",0,1\n0,5,6\n",
+                "\ufeff,0,1\n0,5,6\n",
+                "0,1\n0.5,2\n",
+                "400,410\n0.5,0.25\n",
+                "0,1,2,3,4,5,6,7\n9,9,4,1,8,2,0,3\n"
+            })
+    void refusesRepeatedHeaderOfNumbers(String text) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), text.repeat(2));
+
+        assertThatThrownBy(() -> SampleRows.openFile(file, new ReadOptions(List.of(), List.of(), null, true, null)))
+                .hasMessageContaining("(line 3) repeats the header");
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @ValueSource(strings = {"0,1\n0,1\n1,1\n", ",0,1\n,0,1\n,1,1\n", ",0,1\n0,0,1\n1,1,1\n", "0,1\n0.0,1.0\n1.0,1.0\n"})
+    void readsRowWithTheValuesOfTheHeader(String text) throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), text);
+
+        assertThat(SampleRows.readValues(file, new ReadOptions(List.of(), List.of(), null, true, null)))
+                .containsExactly(0, 1, 1, 1);
+    }
+
+    @Test
+    @ExpectedToFail("K7: a repeated header of a few integers equals a row of integers")
+    void refusesRepeatedHeaderAmongIntegers() throws IOException {
+        refusesRepeatedHeaderOfNumbers("0,1\n1,1\n");
     }
 
     @Test
