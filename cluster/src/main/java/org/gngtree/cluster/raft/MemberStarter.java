@@ -34,6 +34,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
     private final PeerPoller poller;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable RatisMember member;
+    private volatile Runnable witnessNotification = () -> {};
 
     MemberStarter(RatisOptions options, ReplicatedLog.Peers peers, Consumer<Throwable> failureHandler)
             throws IOException {
@@ -201,6 +202,15 @@ final class MemberStarter implements PeerPoller.LocalMember {
         failureHandler.accept(cause);
     }
 
+    /**
+     * Sends the contradicted state to the witness that has stopped this member, if any, because the process may end
+     * before its reply to that witness is sent. A recovery that is forced on a member that has not seen the conflict
+     * counts as abandoned if another log is longer.
+     */
+    void notifyWitness() {
+        witnessNotification.run();
+    }
+
     Set<Long> getSupersededEpochs() {
         return getState().supersededEpochs();
     }
@@ -236,6 +246,7 @@ final class MemberStarter implements PeerPoller.LocalMember {
             try {
                 storage.addWitness(message.sender().name());
                 if (isStarted()) {
+                    witnessNotification = poller.prepareNotification(message.sender());
                     failureHandler.accept(new IOException(contradiction));
                 }
             } catch (IOException exception) {

@@ -90,10 +90,7 @@ final class PeerPoller {
         Map<String, PeerMessage> replies = new ConcurrentHashMap<>();
         Map<Member, CompletableFuture<byte[]>> calls = members.values().stream()
                 .filter(member -> !member.name().equals(options.name()))
-                .collect(Collectors.toMap(
-                        member -> member,
-                        member -> peers.sendMessage(member.transportAddress(), request)
-                                .orTimeout(EXTENDED_REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
+                .collect(Collectors.toMap(member -> member, member -> sendRequest(member, request)));
         CompletableFuture<Void> completion = CompletableFuture.allOf(calls.entrySet().stream()
                 .map(call -> collectReply(call.getKey(), call.getValue(), minTerm, replies))
                 .toArray(CompletableFuture<?>[]::new));
@@ -107,6 +104,26 @@ final class PeerPoller {
         replies.values().removeIf(reply -> generations.isSenderReplaced(reply));
         latestReplies = replies;
         return createResult(replies);
+    }
+
+    /** Captures the current state. The returned action sends it to {@code member}, and waits for a reply or a failure. */
+    Runnable prepareNotification(Member member) {
+        byte[] request = createMessage(0);
+        return () -> sendRequest(member, request)
+                .exceptionally(error -> {
+                    LOGGER.warn(
+                            "{} did not confirm the last state of {}: {}",
+                            member.name(),
+                            options.name(),
+                            error.toString());
+                    return null;
+                })
+                .join();
+    }
+
+    private CompletableFuture<byte[]> sendRequest(Member member, byte[] request) {
+        return peers.sendMessage(member.transportAddress(), request)
+                .orTimeout(EXTENDED_REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private CompletableFuture<Void> collectReply(

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -39,6 +41,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final RatisOptions options;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final AtomicBoolean stopped = new AtomicBoolean();
+    /** Runs the tasks that write this member's files outside Ratis, so that {@link #close} can wait for them. */
+    private final ExecutorService storageTasks = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("raft-background").factory());
+    /** Opens once the member has stopped without a failure, or its failure has been handled. */
+    private final CountDownLatch failureHandled = new CountDownLatch(1);
+
     private volatile @Nullable Thread supervisor;
     private volatile @Nullable MemberStarter memberStarter;
     private volatile @Nullable RatisMember member;
@@ -95,8 +103,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         MemberStarter current = memberStarter;
         return current == null
                 ? createNotRunningFailure()
-                : callMember(_ ->
-                        CompletableFuture.runAsync(() -> current.addSupersededEpochs(epochs), RatisMember.BACKGROUND));
+                : callMember(_ -> CompletableFuture.completedFuture(epochs)
+                        .thenAcceptAsync(current::addSupersededEpochs, storageTasks));
     }
 
     @Override
@@ -151,15 +159,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         if (current == null || stopped.get()) {
             return createNotRunningFailure();
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return current.getPoller().answerRequest(message);
-                    } catch (IOException exception) {
-                        throw new CompletionException(exception);
-                    }
-                },
-                RatisMember.BACKGROUND);
+        return CompletableFuture.completedFuture(message)
+                .thenApplyAsync(
+                        request -> {
+                            try {
+                                return current.getPoller().answerRequest(request);
+                            } catch (IOException exception) {
+                                throw new CompletionException(exception);
+                            }
+                        },
+                        storageTasks);
     }
 
     @Override
@@ -182,10 +191,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     /** Stops the member and waits until it has released its port and its files. */
     @Override
     public void close() throws IOException {
-        stopMember();
+        if (stopMember()) {
+            failureHandled.countDown();
+        }
         Thread thread = supervisor;
         try {
-            if (thread != null && !thread.join(CLOSE_TIMEOUT)) {
+            boolean hasSupervisorEnded = thread == null || thread.join(CLOSE_TIMEOUT);
+            storageTasks.shutdown();
+            if (!hasSupervisorEnded
+                    || !storageTasks.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    || !failureHandled.await(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
                 throw new IOException("the Raft member " + options.name() + " did not stop within "
                         + CLOSE_TIMEOUT.toSeconds() + " s");
             }
@@ -203,9 +218,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             if (poll != null) {
                 try (RatisMember started = starter.startMember(poll, stateMachine)) {
                     member = started;
-                    RatisMember.BACKGROUND.execute(() ->
+                    storageTasks.execute(() ->
                             repeatUntilStopped(POLL_INTERVAL, () -> starter.repeatPoll(started.getGate(), stopSignal)));
-                    RatisMember.BACKGROUND.execute(() -> repeatUntilStopped(SYNC_INTERVAL, started::syncProgress));
+                    storageTasks.execute(() -> repeatUntilStopped(SYNC_INTERVAL, started::syncProgress));
                     repeatUntilStopped(MemberWatchdog.CHECK_INTERVAL, new MemberWatchdog(started)::checkMember);
                 }
             }
@@ -228,7 +243,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         if (stopMember()) {
             LOGGER.error("The Raft member {} has failed", options.name(), cause);
             // The caller may be a Ratis thread that holds locks.
-            Thread.ofPlatform().name("raft-failure").start(options.onFatalError());
+            Thread.ofPlatform().name("raft-failure").start(this::handleFailure);
+        }
+    }
+
+    private void handleFailure() {
+        MemberStarter starter = memberStarter;
+        try {
+            if (starter != null) {
+                starter.notifyWitness();
+            }
+        } finally {
+            options.onFatalError().run();
+            failureHandled.countDown();
         }
     }
 

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -45,9 +42,6 @@ import org.gngtree.core.io.DurableFiles;
  */
 final class LoopbackGroup implements Closeable {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped member. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 50) * 200);
 
     private final Path root;
     private final UUID clusterId = UUID.randomUUID();
@@ -58,6 +52,7 @@ final class LoopbackGroup implements Closeable {
     private final Set<List<Integer>> blockedRaftLinks = ConcurrentHashMap.newKeySet();
     private final Map<Integer, int[]> configuredIndexesByMember = new ConcurrentHashMap<>();
     private final Set<Integer> unpolledMembers = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> droppedReplyReceivers = ConcurrentHashMap.newKeySet();
     private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> failedMembers = ConcurrentHashMap.newKeySet();
     private final AtomicLong nextId = new AtomicLong();
@@ -190,7 +185,7 @@ final class LoopbackGroup implements Closeable {
 
     /** Waits until the member has finished its start-up poll. */
     void awaitOpenPort(int index) {
-        waitUntil("the Raft port is open", () -> isPortOpen(getRaftPort(index)));
+        waitUntil("the Raft port is open", () -> LoopbackPorts.isPortOpen(getRaftPort(index)));
     }
 
     boolean hasFailed(int index) {
@@ -239,6 +234,7 @@ final class LoopbackGroup implements Closeable {
                 .map(member -> CompletableFuture.runAsync(() -> closeLog(member.log()), RatisMember.BACKGROUND))
                 .toList()
                 .forEach(CompletableFuture::join);
+        IntStream.of(indexes).forEach(droppedReplyReceivers::remove);
     }
 
     /** Starts all members, commits {@code commandCount} commands and returns the leader's index. */
@@ -283,6 +279,11 @@ final class LoopbackGroup implements Closeable {
 
     void dropPollMessages(BiPredicate<Integer, PeerMessage> matchesReceiverAndMessage) {
         isPollMessageDropped = matchesReceiverAndMessage;
+    }
+
+    /** Drops the replies to the polls of member {@code index} until it is stopped. Its requests are still handled. */
+    void dropPollReplies(int index) {
+        droppedReplyReceivers.add(index);
     }
 
     /** Delays the reply to each poll that raises the term, as a slow disk does. */
@@ -479,7 +480,10 @@ final class LoopbackGroup implements Closeable {
                         ? CompletableFuture.failedFuture(new IOException("no route to " + address))
                         : deliverMessage(destination, message)
                                 .thenCompose(entry.getValue().log()::handlePeerMessage)
-                                .thenCompose(reply -> deliverMessage(source, reply))
+                                .thenCompose(reply -> droppedReplyReceivers.contains(source)
+                                        ? CompletableFuture.failedFuture(
+                                                new IOException("dropped a poll reply to member " + source))
+                                        : deliverMessage(source, reply))
                                 .thenCompose(reply -> delayReply(message, reply));
             }
         }
@@ -545,31 +549,12 @@ final class LoopbackGroup implements Closeable {
     }
 
     private static Member createMember(int index, long generation) {
-        int port = IntStream.generate(NEXT_PORT::getAndIncrement)
-                .filter(LoopbackGroup::isPortFree)
-                .findFirst()
-                .orElseThrow();
+        int port = LoopbackPorts.allocatePort();
         return new Member("coordinator-" + index, generation, "127.0.0.1:" + port, "transport:" + port);
     }
 
     private static int parseRaftPort(Member member) {
         return Integer.parseInt(member.raftAddress().split(":")[1]);
-    }
-
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException exception) {
-            return false;
-        }
-    }
-
-    private static boolean isPortOpen(int port) {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            return socket.isConnected();
-        } catch (IOException exception) {
-            return false;
-        }
     }
 
     private static void closeLog(RatisLog log) {

@@ -85,6 +85,37 @@ class RatisLogTest {
         }
     }
 
+    /** A poll that outlives its member could store a term or a witness in the files of the next start. */
+    @Test
+    void closeWaitsForPollsInProgress() {
+        try (LoopbackGroup group = new LoopbackGroup(root, 3)) {
+            group.startGroup(1);
+            // From here on, each message from member 0 to member 1 is a request, which the polling thread delivers.
+            group.blockLink(1, 0);
+            group.awaitPolls(1, 2);
+            var pollStarted = new CompletableFuture<Void>();
+            var pollPermission = new CompletableFuture<Void>();
+            group.dropPollMessages((receiver, message) -> {
+                if (receiver == 1 && message.sender().name().equals("coordinator-0")) {
+                    pollStarted.complete(null);
+                    pollPermission.join();
+                }
+                return false;
+            });
+            LoopbackGroup.waitUntil("member 0 polls", pollStarted::isDone);
+
+            CompletableFuture<Void> closing =
+                    CompletableFuture.runAsync(() -> group.stopMembers(0), RatisMember.BACKGROUND);
+            try {
+                group.awaitPolls(2, 3);
+                assertThat(closing).isNotDone();
+            } finally {
+                pollPermission.complete(null);
+            }
+            closing.join();
+        }
+    }
+
     @Test
     void leaderAndFollowerRestartRepeatedly() {
         try (LoopbackGroup group = new LoopbackGroup(root, 3)) {

@@ -125,6 +125,25 @@ class StaleQuorumTest {
         }
     }
 
+    /** An old copy stops while it handles the poll of the intact member, so its reply may never be sent. */
+    @Test
+    void recoveryOfIntactMemberTakesEffectAfterLostPollReplies() throws IOException {
+        try (LoopbackGroup group = new LoopbackGroup(root, 5)) {
+            List<Long> appliedIds = commitOnOldCopies(group);
+            group.dropPollReplies(0);
+            exposeOldCopies(group);
+            recoverFirstMember(group, appliedIds);
+            group.startMembers(group.listOthers(0));
+            LoopbackGroup.waitUntil(
+                    "the old copies answer polls",
+                    () -> IntStream.of(group.listOthers(0)).allMatch(index -> group.pollMember(index) != null));
+
+            group.startMembers(0);
+
+            group.awaitConvergence();
+        }
+    }
+
     /** A supervisor restarts the old copies while the operator has stopped the intact member for its recovery. */
     @Test
     void restartedOldCopiesRememberConflict() throws IOException {
