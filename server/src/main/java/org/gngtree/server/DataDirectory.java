@@ -54,6 +54,27 @@ public final class DataDirectory implements Closeable {
         }
     }
 
+    /**
+     * Throws if this process would replace the files of another user in {@code path} with files of root. A temporary file
+     * shows the owner of new files, because a file system may map user ids.
+     */
+    static void checkFileOwner(Path path) throws IOException {
+        Path identityFile = path.resolve(IDENTITY_FILE);
+        if (!Files.exists(identityFile) || isOwnedByRoot(identityFile)) {
+            return;
+        }
+        Path temporaryFile = Files.createTempFile(path, "owner-", ".tmp");
+        try {
+            if (isOwnedByRoot(temporaryFile)) {
+                throw new IOException(
+                        "the files in data directory %s belong to user %s, who could not use files of root; run this command as that user or, if the node runs as root, first change their owner"
+                                .formatted(path, Files.getOwner(identityFile).getName()));
+            }
+        } finally {
+            Files.delete(temporaryFile);
+        }
+    }
+
     Path getBlobDirectory() {
         return path.resolve("blobs");
     }
@@ -102,6 +123,10 @@ public final class DataDirectory implements Closeable {
         } else {
             VersionedJson.writeFile(file, expected);
         }
+    }
+
+    private static boolean isOwnedByRoot(Path file) throws IOException {
+        return Files.getAttribute(file, "unix:uid").equals(0);
     }
 
     private static boolean hasEntries(Path directory) throws IOException {

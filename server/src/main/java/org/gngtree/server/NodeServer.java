@@ -85,6 +85,7 @@ public final class NodeServer {
         if (server.node.role() != NodeRole.COORDINATOR) {
             throw new IllegalArgumentException("node %s is not a coordinator".formatted(nodeName));
         }
+        DataDirectory.checkFileOwner(dataDirectory);
         try (DataDirectory directory = server.openDataDirectory(dataDirectory)) {
             return RatisLog.forceRecovery(server.createRatisOptions(directory, null));
         }

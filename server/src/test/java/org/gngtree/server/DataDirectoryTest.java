@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import org.gngtree.core.io.DurableFiles;
+import org.gngtree.server.config.ClusterInitializer;
+import org.gngtree.server.config.NodeAddress;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +28,26 @@ class DataDirectoryTest {
 
         assertThatThrownBy(() -> DataDirectory.open(directory, CLUSTER_ID, "worker-0"))
                 .hasMessageContaining("cannot read " + file);
+    }
+
+    @Test
+    void refusesForcedRecoveryByRootInDirectoryOfAnotherUser() throws IOException {
+        Path configurationDirectory = directory.resolve("configuration");
+        Path dataDirectory = directory.resolve("data");
+        List<NodeAddress> addresses = List.of(NodeAddress.parse("127.0.0.1"));
+        UUID clusterId = ClusterInitializer.createCluster(configurationDirectory, addresses, addresses)
+                .clusterId();
+        DataDirectory.open(dataDirectory, clusterId, "coordinator-0").close();
+        try {
+            Files.setAttribute(dataDirectory.resolve("identity.json"), "unix:uid", 54_321);
+        } catch (FileSystemException exception) {
+            Assumptions.abort("only root can change the owner of a file");
+        }
+        List<Path> expectedFiles = DurableFiles.listTree(dataDirectory);
+
+        assertThatThrownBy(() -> NodeServer.forceRecovery(configurationDirectory, "coordinator-0", dataDirectory))
+                .hasMessageContaining("run this command as that user");
+        assertThat(DurableFiles.listTree(dataDirectory)).containsExactlyInAnyOrderElementsOf(expectedFiles);
     }
 
     @Test

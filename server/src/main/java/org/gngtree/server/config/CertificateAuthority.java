@@ -11,6 +11,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
@@ -44,6 +45,7 @@ import org.gngtree.cluster.system.ReplacedKeys;
 final class CertificateAuthority {
     private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
     private static final int SERIAL_NUMBER_BITS = 128;
+    private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
     private final ConfigurationDirectory directory;
     private final X500Principal subject;
@@ -77,10 +79,12 @@ final class CertificateAuthority {
                     + " does not exist; issue node certificates in the directory that 'gngtree init' created");
         }
         X509Certificate certificate = PemFiles.readCertificate(directory.getCaCertificateFile());
-        return new CertificateAuthority(
-                directory,
-                certificate.getSubjectX500Principal(),
-                new KeyPair(certificate.getPublicKey(), PemFiles.readPrivateKey(directory.getCaKeyFile())));
+        var keys = new KeyPair(certificate.getPublicKey(), PemFiles.readPrivateKey(directory.getCaKeyFile()));
+        if (!isMatchingPair(keys)) {
+            throw new IOException("%s is not the key of %s; restore the matching files, or rotate the certificates"
+                    .formatted(directory.getCaKeyFile(), directory.getCaCertificateFile()));
+        }
+        return new CertificateAuthority(directory, certificate.getSubjectX500Principal(), keys);
     }
 
     /** Writes a new key and a certificate with which {@code node} acts as TLS server and as TLS client. */
@@ -128,8 +132,21 @@ final class CertificateAuthority {
 
     private void writeCertificate(Path file, X509v3CertificateBuilder certificate)
             throws OperatorCreationException, IOException {
-        var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
+        var signer = new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(keys.getPrivate());
         writePem(file, "CERTIFICATE", certificate.build(signer).getEncoded());
+    }
+
+    /** Returns whether the public key verifies the private key's signature of an empty message. */
+    private static boolean isMatchingPair(KeyPair keys) {
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+            signature.initSign(keys.getPrivate());
+            byte[] signatureBytes = signature.sign();
+            signature.initVerify(keys.getPublic());
+            return signature.verify(signatureBytes);
+        } catch (GeneralSecurityException incompatibleKey) {
+            return false;
+        }
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

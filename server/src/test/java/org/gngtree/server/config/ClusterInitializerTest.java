@@ -149,6 +149,22 @@ class ClusterInitializerTest {
     }
 
     @Test
+    void refusesToIssueCertificatesWithTheKeyOfAnEarlierAuthority() throws IOException {
+        ClusterConfiguration created = createMultiMachineCluster();
+        var files = new ConfigurationDirectory(directory);
+        String earlierKey = Files.readString(files.getCaKeyFile());
+        ClusterInitializer.rotateCertificates(directory);
+        String nodeKey = Files.readString(files.getNodeKeyFile("worker-0"));
+        Files.writeString(files.getCaKeyFile(), earlierKey);
+
+        assertThatThrownBy(() -> ClusterInitializer.addNodes(directory, List.of(), parseAddresses("b.test")))
+                .hasMessageContaining("ca.key is not the key of");
+        assertThatThrownBy(() -> replaceNode("worker-0", "b.test")).hasMessageContaining("ca.key is not the key of");
+        assertThat(ClusterConfiguration.read(directory)).isEqualTo(created);
+        assertThat(files.getNodeKeyFile("worker-0")).hasContent(nodeKey);
+    }
+
+    @Test
     void rotationRevokesAllCertificatesAndKeepsTheConfiguration() throws Exception {
         ClusterConfiguration created = createMultiMachineCluster();
         var files = new ConfigurationDirectory(directory);
