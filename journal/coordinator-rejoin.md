@@ -313,6 +313,9 @@ No elected leader was deposed. In the three logs that were read, the first vote 
 timeout of 0.3-1 s or were cancelled by a connection reset, and one vote was split. An election of 12 s, seen once
 earlier, did not recur in the failovers below.
 
+Four cold JVMs with five members each, on two contended cores at a load average near 160, had no ready leader within 90 s; the next 54 tests in
+those JVMs passed. Most elections timed out, and the resets after unanswered votes cancelled many requests. A backoff for those resets was not tried.
+
 ### Fuzzing with real processes
 
 | Faults | Binary | Result |
