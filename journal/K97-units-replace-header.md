@@ -25,6 +25,7 @@ Its rows are right. A later file with another column order is refused while the 
 |---|---|
 | Prefer single letters, or one word with numbers, as in `x y` and `dim_0 dim_1` | Kept. It does not help `# height width` above `# checked twice` |
 | Refuse two such lines, as in comma-separated text | Built. It refused `numpy.savetxt(header="Glass spectra\nheight width")`, which release 0.3.0 reads rightly |
+| Refuse them unless the first is capitalized like a sentence | Built. Of the [second corpus](import-compatibility.md#second-corpus), it refused 29 files with wrong names and 6 valid ones. It also refused `Steel Oslo` above `Fe% Ni%`, a case of [K117](K117-title-replaces-header.md) |
 | Compare the line that was not selected with that of the first file, as [K182](K182-unsplit-header.md) does for titles | Kept, for files without a label column. It also covers `Glass,Oslo` above `m,s`, and a heading below the header. An import of files with such a line, also one of units, reads the start of the first file |
 
 These two files differ only in the meaning of their words, so no rule on their form finds both headers. Recording both lines as alternative names would protect later files
