@@ -36,3 +36,15 @@ So is a file that only the removed one would reorder.
 **Tests.** In `MixedReleaseImportIT`: `removedFirstFileInAnotherOrderCausesARefusal`, `removedFirstFileInTheSameOrderNamesTheAxes`, `titleIsComparedWithThatOfTheOldestPresentFile`,
 `removedFirstFileAloneReordersNoColumns` and `laterPresentFileIsComparedIfTheOldestIsDeleted`.
 `fileInTheOrderOfThePresentFilesIsAppended` and `fileInTheRemovedOrderIsRefusedAfterThePresentFilesAreDeleted` are expected to fail.
+
+## A first file that needed its own column options
+
+**Symptom.** If the first file had a label column that the command lacks, its header was unreadable, and later files were read by position. This was listed with K7.
+
+**Fix.** If no header has the right dimension, `ColumnRanges` lists each range of adjacent columns, with at most 16 others ignored. The checksum of the stored first chunk selects the right one.
+
+**Cost.** Up to 18 more reads of the header per comparison, and one of the first chunk for each range that contradicts a new file.
+
+**What remains.** Coordinates that were reordered or have other columns between them. Their selections grow exponentially; matching each column with the stored rows is untried.
+
+**Tests.** In `TitleOrderIT`: `comparesFirstFileThatNeedsAnOption` and `firstFileWithFurtherColumnsNamesTheAxes`. `firstFileWithALabelBetweenItsCoordinatesNamesTheAxes` is expected to fail.

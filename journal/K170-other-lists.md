@@ -31,8 +31,9 @@ jHDF cannot parse the records of `libver="latest"`. Counting all of those refuse
 | A citation such as `[12][13]` in one cell refused a CSV file | Any bracketed list counted | Not a shorter one in a column that starts with free text |
 | The boxes replaced an object array whose first value is `[]` | Only None and NaN were skipped | So is `[]` |
 | They replaced bytes or a dict of arrays without any message | No check recognizes every encoding | `OmittedColumns` names the default vector and the other columns |
+| They replaced embeddings in Base64 | It was not decoded | It counts with at least 16 float32 values of moderate exponents, 14 distinct and one negative. None of 700,000 digests, DNA sequences and periodic texts did |
 
-**Open.** Bytes, Base64 and most pickled objects cannot be told from metadata such as thumbnails, and refusing every further column would refuse ordinary tables.
+**Open.** Bytes, other Base64 and most pickled objects cannot be told from metadata such as thumbnails, and refusing every further column would refuse ordinary tables.
 They get only the message, which query files lack, and which names only the JSON fields of the inspected rows.
 
 **Test.** `VectorCandidatesTest`, in which `encodedVectorIsAmbiguous` is expected to fail, and `DefaultVectorIT`.

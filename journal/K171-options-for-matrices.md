@@ -11,6 +11,6 @@ A refusal per file was rejected: `--ignore-column id a.csv b.npy` is a valid com
 
 **Cost.** With `--ignore-column`, the metadata of `.npz` and HDF5 files is read once more, up to the first file that has the name.
 
-**Open.** In such a command, an option that is meant for the matrix too cannot be told from one that is not.
+**Beside a table,** an option that is meant to drop axes of the matrix too gives two dimensions, which are refused. Only permuted numbers, as in `--vector-column 2,1`, keep the dimension, so they are refused beside a new plain matrix.
 
-**Test.** `ColumnOptionCheckTest`, in which `refusesAxisNumbersForAMatrixBesideATable` is expected to fail.
+**Test.** `ColumnOptionCheckTest`.

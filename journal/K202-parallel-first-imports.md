@@ -1,6 +1,6 @@
 # K202: parallel first imports stored swapped axes
 
-**Found by** an independent model tester (clients). **Fixed, except beside continuous imports.**
+**Found by** an independent model tester (clients). **Fixed, but continuous imports can starve a commit.**
 
 **Symptom.** Two imports with the columns `x,y,z` and `y,x,z_mm` began before the dataset had names. Both succeeded, from the command and from Python. One after the other, the second is refused.
 
@@ -10,9 +10,19 @@
 
 **Cost.** A new optional parameter, and an optional field in the log entry. Every command lists the dataset's files, and each further attempt verifies the chunks again.
 
-**What remains.** The 32nd attempt is unconditional, because frequent commits of others would otherwise starve a large import. A file that is committed during that attempt is not compared.
+The 32nd attempt was at first unconditional, so a file that was committed during it was not compared. Now no attempt is. After 128, the command fails and leaves the import open for its repetition.
+Each refusal implies another commit, so 128 parallel imports all succeed; 60 processes with `--skip-imported` did. Names conflict only once the dataset has some, so Python needs no limit.
 
-**Failed attempt.** A command that failed instead of that attempt imported none of 10 independent files with `--skip-imported`, while 4 or 16 Python threads committed about 105 arrays per second.
-A fix needs the cluster to delay other commits for a starved import. `CommitCheckTest.importIsNeverCommittedAfterAnUncheckedFile` is expected to fail.
+**What remains.** Starvation, measured once on an overloaded machine, beside four Python threads that imported arrays:
+
+| Command | Other commits per second | Committed |
+|---|---|---|
+| Plain, with the first names or those of the dataset | 22 | 5 of 5 |
+| Plain, with names unrelated to the dataset's | 39 | 1 of 3 |
+| `--skip-imported` | 4 | 5 of 5 |
+| `--skip-imported` | 44 | 0 of 2. A repetition after the load resumed and committed |
+
+A large import starves at lower rates, because each attempt verifies its chunks. A fix needs the cluster to delay other commits for a starved import, which is untried. `CommitCheckTest.importIsNotStarved` is expected to fail.
 
 **Tests.** `ConcurrentImportIT.contradictingHeaderIsRefused` and `independentFileIsAppended`; in Python, `test_names_are_compared_with_those_of_a_concurrent_first_import`.
+`CommitCheckTest.importIsNeverCommittedAfterAnUncheckedFile`, `ConcurrentImportIT.namedImportDoesNotConflictWithLaterUnnamedFiles` and `test_commit_stays_conditional_beside_continuous_unnamed_imports`.

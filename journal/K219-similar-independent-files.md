@@ -12,7 +12,7 @@ instead of three quarters if the common samples have the same order and most row
 **Cost.** A renamed copy with such repeated values is appended if over 1/32 of its rows were edited, as in 0.3.0. A sparse signal takes up to 400 row requests for each held file.
 
 **Regression,** found by an independent model tester (imports). Copies with 3 of 100 dense rows edited, or 250 of 5,000 beside a constant column, were appended. Both relaxations now need repeated values
-on an axis that varies (`copyWithAdjacentEditedRowsIsRefused`). A copy with 2 of 30 rows edited is appended with or without them, and is listed with K5.
+on an axis that varies (`copyWithAdjacentEditedRowsIsRefused`). A copy with 2 of 30 rows edited was appended with or without them; K5 has its fix.
 
 **What remains.** Two days with one peak each have the same bytes as a file and its copy with two corrected rows. A much shorter day resembles a filtered copy. Any threshold has files on both sides,
 and a refusal is safer than duplicate rows.

@@ -47,3 +47,9 @@ Files that share rows by chance take further requests: 235 beside 365 took from 
 `filesWithTheSameReferenceRowsAreAppended`, `newTargetOfARecordedLinkIsAppended`, `renamedFileWithReorderedRowsIsRefused`, `renamedFileWithShuffledRowsIsRefused`,
 `filesWithFewDistinctRowsAreAppended`, `renamedExcerptIsRefused` and `reorderedCopyOfAShortFileIsRefused`. All of `OverlappingFileIT`, in which
 `excerptBetweenTwoAnchorsIsRefusedWithoutAnIndex` and `rotatedLogWithAShortOverlapIsRefused` are expected to fail.
+
+## Short copies with edited rows
+
+A renamed file of 30 rows with 2 edited ones was appended. If the shorter file has 16 to 171 rows and an anchor matches, `ReorderedCopyCheck` now compares all rows, and refuses at 7/8 of the longer file.
+A file with a repeated row, or an axis with at most a quarter distinct values, is exempt: a dry day shares 22 of 24 rows with one that has two hours of rain.
+That takes up to 195 row requests per such pair. The tests are `OverlappingFileIT.shortCopyWithEditedRowsIsRefused` and `shortSignalWithoutAnEventIsAppended`.

@@ -1,7 +1,8 @@
 """Data frames, masked arrays and single values on a real cluster."""
 
+import sqlite3
 from collections import deque
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 
 import numpy as np
 import pandas as pd
@@ -9,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 import gngtree
+from gngtree._failover import FailoverCaller
 
 
 def create_frame(names, values=(1.5, 2.5, 3.5)):
@@ -59,6 +61,25 @@ def test_names_are_compared_with_those_of_a_concurrent_first_import(new_dataset,
         new_dataset.import_rows(create_frame(["a", "b", "c"]), ImportingLabels(["label"]))
 
     assert new_dataset.get_status().row_count == (1 if is_refused else 2)
+
+
+def test_commit_stays_conditional_beside_continuous_unnamed_imports(new_dataset, monkeypatch):
+    execute_request = FailoverCaller.execute_request
+    commit_paths = []
+
+    def import_before_commit(caller, request, *arguments):
+        if "/commit" in request.path:
+            commit_paths.append(request.path)
+            assert "last_file_id" in request.path
+            assert len(commit_paths) <= 2
+            with monkeypatch.context() as patch:
+                patch.setattr(FailoverCaller, "execute_request", execute_request)
+                new_dataset.import_rows(np.ones((1, 3)))
+        return execute_request(caller, request, *arguments)
+
+    monkeypatch.setattr(FailoverCaller, "execute_request", import_before_commit)
+
+    assert new_dataset.import_rows(create_frame(["a", "b", "c"])).row_count == 3
 
 
 def test_default_names_need_no_file_listing(new_dataset, monkeypatch):
@@ -160,6 +181,22 @@ def test_named_tuples_are_matched_to_the_axes(client, new_dataset):
     with pytest.raises(ValueError, match="share only some names"):
         new_dataset.search(next(frame.iloc[:, ::-1].itertuples(index=False)), 1)
     assert new_dataset.import_rows(list(frame.itertuples(index=False))).row_count == 6
+
+
+def test_database_rows_are_matched_to_the_axes(client, new_dataset):
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.row_factory = sqlite3.Row
+        database.execute("CREATE TABLE points (x, y, z)")
+        database.executemany("INSERT INTO points VALUES (?, ?, ?)", np.eye(3).tolist())
+        rows = database.execute("SELECT x, y, z FROM points").fetchall()
+        permuted_rows = database.execute("SELECT y, x, z FROM points").fetchall()
+    new_dataset.import_rows(rows)
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.search(permuted_rows[0], 1).ids.ravel().tolist() == [0]
+    assert new_dataset.search(permuted_rows, 1).ids.ravel().tolist() == [0, 1, 2]
+    with pytest.raises(gngtree.ApiError, match="reorder the columns"):
+        new_dataset.import_rows(permuted_rows)
 
 
 def list_tuples(frame):

@@ -30,15 +30,13 @@ class ColumnNames(NamedTuple):
 
 
 def get_column_names(name: str, values: ArrayLike) -> ColumnNames:
-    """Returns the names on the last axis of a data frame, Arrow table, Series, named tuple or list of rows."""
-    if not isinstance(values, list | tuple | deque) or (
-        hasattr(values, "_fields") and values and np.ndim(values[0]) == 0
-    ):
+    """Returns the names on the last axis of a data frame, Arrow table, Series, named row or list of rows."""
+    if not isinstance(values, list | tuple | deque) or (_get_field_names(values) and np.ndim(values[0]) == 0):
         return _read_names(values)
     row_names = {
         _read_names(row)
         for row in values
-        if type(row) is not tuple and not isinstance(row, list | np.ndarray | float | int)
+        if type(row) not in (tuple, list) and not isinstance(row, np.ndarray | float | int)
     }
     if len(row_names) > 1:
         raise ValueError(f"the rows of {name} have different column names; combine them in a data frame")
@@ -46,8 +44,8 @@ def get_column_names(name: str, values: ArrayLike) -> ColumnNames:
 
 
 def _read_names(values: object) -> ColumnNames:
-    if isinstance(values, tuple):
-        return _read_tuple_names(getattr(values, "_fields", ()))
+    if isinstance(values, Sequence):
+        return _read_tuple_names(_get_field_names(values))
     # A Series of Polars structs converts to one column per field.
     if isinstance(fields := getattr(getattr(values, "dtype", None), "fields", None), list):
         return ColumnNames(tuple(field.name for field in fields))
@@ -63,6 +61,14 @@ def _read_names(values: object) -> ColumnNames:
                 return _read_names(values.to_series())
             break
     return ColumnNames()
+
+
+def _get_field_names(row: object) -> tuple[str, ...]:
+    """Returns the names of a named tuple, or of a database row such as `sqlite3.Row`."""
+    if hasattr(row, "_fields"):
+        return tuple(row._fields)
+    get_keys = getattr(row, "keys", None)
+    return tuple(map(str, get_keys())) if callable(get_keys) else ()
 
 
 def _read_tuple_names(fields: tuple[str, ...]) -> ColumnNames:

@@ -20,8 +20,6 @@ from ._rounding import LargeIntegerCheck, check_rounding
 LabelSequence = Sequence[str] | NDArray[Any]
 NameCheck = Callable[[], int | None]
 
-# Frequent commits of other clients must not starve an import.
-_MAX_CONDITIONAL_COMMIT_COUNT = 31
 _KEEPALIVE_INTERVAL_SECONDS = 20.0
 _PARALLEL_UPLOAD_COUNT = 4
 _MAX_LABELS_BODY_BYTES = 32 << 20
@@ -57,6 +55,7 @@ def import_rows(
         "column_names": options.column_names,
         "normalized": options.normalize,
         "resumable": False,
+        "allow_duplicates": True,
     }
     begin_request = create_write("POST", f"{dataset_path}/imports", encode_json(fields))
     session = caller.execute_request(begin_request)
@@ -79,9 +78,8 @@ def import_rows(
 def _commit_import(caller: FailoverCaller, path: str, recheck_names: NameCheck | None) -> DatasetStatus:
     """Commits on the condition that no file was added since `recheck_names` ran, until the dataset has names."""
     last_file_id: int | None = 0
-    for _ in range(_MAX_CONDITIONAL_COMMIT_COUNT):
-        if recheck_names is None or last_file_id is None:
-            break
+    # Above 0, `last_file_id` is refused only once the dataset has names, so other imports cannot starve this loop.
+    while recheck_names is not None and last_file_id is not None:
         try:
             request = create_write("POST", f"{path}&last_file_id={last_file_id}")
             return parse_dataset_status(caller.execute_request(request))

@@ -27,9 +27,10 @@ class ConcurrentFileChangeIT extends ImportFixture {
     void fileOfAnIdenticalCommandIsNotReportedAsChanged() throws IOException {
         Path file = writeFile("3.csv", formatRows(300, 600));
 
-        assertThatThrownBy(() -> importWithAction(file, "checkNewFiles", () -> assertRowCount(importNewFiles(), 600)))
-                .hasMessageContaining("meanwhile added")
-                .hasMessageNotContaining("differs");
+        FileImport.Result result = importWithAction(file, "checkNewFiles", () -> assertRowCount(importNewFiles(), 600));
+
+        assertThat(result.status().rowCount()).isEqualTo(600);
+        assertThat(result.importId()).isNull();
         assertRowCount(importNewFiles(), 600);
     }
 

@@ -129,6 +129,56 @@ class ConcurrentImportIT extends ImportFixture {
         }
     }
 
+    @Test
+    void fileThatAnIdenticalCommandHasMeanwhileImportedIsSkipped() throws IOException {
+        Path file = writeFile("1.csv", formatRows(0, 100));
+
+        assertThat(importConcurrently(file, file, true).status().rowCount()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commandReportsTheOutcomeOfAnImportThatIsClosedDuringItsUpload(boolean isAborted) throws IOException {
+        Path file = writeFile("1.csv", formatRows(0, 100));
+        try (GngTreeClient client = createClient()) {
+            InputFile input = new DelegatingFile(LocalFile.describeFile(file), file.toString()) {
+                @Override
+                public SeekableByteChannel openChannel() throws IOException {
+                    client.listImports().stream()
+                            .filter(open -> open.dataset().equals(dataset))
+                            .forEach(open -> {
+                                if (isAborted) {
+                                    client.abortImport(open.id());
+                                } else {
+                                    assertRowCount(importNewFiles(), 100);
+                                }
+                            });
+                    return super.openChannel();
+                }
+            };
+
+            if (isAborted) {
+                assertThatThrownBy(() -> importInputs(List.of(input), true)).hasMessageContaining("aborted");
+            } else {
+                assertThat(importInputs(List.of(input), true).status().rowCount())
+                        .isEqualTo(100);
+            }
+        }
+    }
+
+    @Test
+    void namedImportDoesNotConflictWithLaterUnnamedFiles() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "1.5,2.5\n")), 1);
+        try (GngTreeClient client = createClient()) {
+            ImportRequest request = new ImportRequest(2, 1, false, Map.of(), true).withSchema(List.of("x", "y"), false);
+            long importId = client.beginImport(dataset, request, null).id();
+            client.uploadChunk(importId, 0, "3.csv", new byte[2 * Float.BYTES]);
+            assertRowCount(runImport(writeFile("2.csv", "3.5,4.5\n")), 2);
+
+            assertThat(client.commitImport(importId, 1, 1L).rowCount()).isEqualTo(3);
+        }
+    }
+
     private long uploadRow(GngTreeClient client, String fingerprint) {
         ImportRequest request = new ImportRequest(2, 1, false, Map.of("2.csv", fingerprint), true).withReaderVersion(1);
         long importId = client.beginImport(dataset, request, null).id();

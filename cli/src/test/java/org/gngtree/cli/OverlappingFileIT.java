@@ -133,6 +133,29 @@ class OverlappingFileIT extends ImportFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"30, 2, false", "30, 3, true", "16, 2, true", "160, 20, false"})
+    void shortCopyWithEditedRowsIsRefused(int rowCount, int editedRowCount, boolean isReversed) throws IOException {
+        List<String> lines = new ArrayList<>(IntStream.range(0, rowCount)
+                .mapToObj(row -> row + ".5," + row + ".25")
+                .toList());
+        writeFile("1.csv", String.join("\n", lines));
+        assertRowCount(importNewFiles(), rowCount);
+        lines.subList(3, 3 + editedRowCount).replaceAll(line -> "-" + line);
+        writeFile("2.csv", String.join("\n", isReversed ? lines.reversed() : lines));
+
+        importNewFiles().assertFailure("2.csv", "--id 1");
+    }
+
+    @Test
+    void shortSignalWithoutAnEventIsAppended() throws IOException {
+        writeFile("1.csv", formatRows(0, 3) + "3.5,7.25\n4.5,8.25\n" + formatRows(5, 24));
+        assertRowCount(importNewFiles(), 24);
+        writeFile("2.csv", formatRows(0, 24));
+
+        assertRowCount(importNewFiles(), 48);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 10, 100})
     void filteredCopyIsRefused(int omissionPeriod) throws IOException {
         writeFile("1.csv", formatRows(0, 3000));

@@ -87,8 +87,39 @@ class TitleOrderIT extends ImportFixture {
         assertRowCount(runImport(writeFile("2.csv", "mass,height\nkg,mm\n4.5,3.5\n")), 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,x,y\na,0.0,0.0\n",
+                ",time,x,y,note\n0,7.5,0.0,0.0,a\n",
+                "{\"id\": 1, \"x\": 0.0, \"y\": 0.0}\n"
+            })
+    void firstFileWithFurtherColumnsNamesTheAxes(String text) throws IOException {
+        assertFirstFileNamesTheAxes(text);
+    }
+
     @Test
-    @ExpectedToFail("K7: the column options of the first file are not recorded")
+    @ExpectedToFail(
+            "K7: the column options of the first file are not recorded, and only adjacent coordinates are tried")
+    void firstFileWithALabelBetweenItsCoordinatesNamesTheAxes() throws IOException {
+        assertFirstFileNamesTheAxes("x,name,y\n0.0,a,0.0\n");
+    }
+
+    private void assertFirstFileNamesTheAxes(String text) throws IOException {
+        Path first = writeFile(text.startsWith("{") ? "1.jsonl" : "1.csv", text);
+        try (GngTreeClient client = createClient()) {
+            long importId =
+                    client.beginImport(dataset, new ImportRequest(2, 1), null).id();
+            client.uploadChunk(importId, 0, first.toString(), new byte[2 * Float.BYTES]);
+            client.commitImport(importId, 1);
+
+            assertRowCount(runImport(writeFile("2.csv", "y,x\n4.5,3.5\n")), 2);
+
+            assertThat(client.getRow(dataset, 1).vector()).containsExactly(3.5f, 4.5f);
+        }
+    }
+
+    @Test
     void comparesFirstFileThatNeedsAnOption() throws IOException {
         assertRowCount(runImport(writeFile("1.csv", TITLE + "1.5 2.5 a\n"), "--ignore-column=3"), 1);
 

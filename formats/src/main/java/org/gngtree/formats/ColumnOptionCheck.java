@@ -2,6 +2,8 @@ package org.gngtree.formats;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.gngtree.formats.storage.InputFile;
 
 /** Refuses a column option that affects no file of a command. One command may mix tables with plain matrices. */
@@ -10,16 +12,38 @@ final class ColumnOptionCheck {
 
     static void checkOptions(List<InputFile> inputs, ReadOptions options) throws IOException {
         // The readers of all other formats have resolved these names.
-        if (!options.vectorColumns().isEmpty()
-                && inputs.stream()
-                        .allMatch(input -> VectorFormat.findFormat(input.getLocation())
-                                .filter(VectorFormat::isPlainMatrix)
-                                .isPresent())) {
+        if (!options.vectorColumns().isEmpty() && inputs.stream().allMatch(ColumnOptionCheck::isPlainMatrix)) {
             throw createError(inputs, "--vector-column", options.vectorColumns().getFirst());
         }
         for (String name : options.ignoredColumns()) {
             checkIgnoredName(inputs, name);
         }
+    }
+
+    /** Refuses column numbers that can be meant to reorder a matrix too. Any other option would change its dimension. */
+    static void checkAxisNumbers(List<InputFile> newInputs, ReadOptions options) throws InvalidVectorFileException {
+        List<String> columns = options.vectorColumns();
+        Optional<InputFile> matrix =
+                newInputs.stream().filter(ColumnOptionCheck::isPlainMatrix).findFirst();
+        if (matrix.isPresent() && (isPermutedRange(columns, 0) || isPermutedRange(columns, 1))) {
+            throw new InvalidVectorFileException(
+                    matrix.get().getLocation(),
+                    "is a matrix, whose axes --vector-column does not reorder like the columns of the other files;"
+                            + " import it separately, without that option");
+        }
+    }
+
+    private static boolean isPermutedRange(List<String> columns, int firstNumber) {
+        List<String> numbers = IntStream.range(firstNumber, firstNumber + columns.size())
+                .mapToObj(String::valueOf)
+                .toList();
+        return ColumnOrder.compareNames(columns, numbers) == ColumnOrder.PERMUTED;
+    }
+
+    private static boolean isPlainMatrix(InputFile input) {
+        return VectorFormat.findFormat(input.getLocation())
+                .filter(VectorFormat::isPlainMatrix)
+                .isPresent();
     }
 
     private static void checkIgnoredName(List<InputFile> inputs, String name) throws IOException {

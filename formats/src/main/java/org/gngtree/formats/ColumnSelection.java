@@ -144,7 +144,7 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         int index = indexOfName(names, name);
         if (index < 0) {
             throw new InvalidVectorFileException(
-                    location, "has no column '" + name + "'; its columns are " + formatNames(names));
+                    location, "has no column '" + name + "'; its columns are " + formatNames(names), names);
         }
         if (indexOfName(names.reversed(), name) != names.size() - 1 - index) {
             throw new InvalidVectorFileException(location, "has several columns named '" + name + "'");

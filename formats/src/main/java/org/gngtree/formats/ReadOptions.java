@@ -89,9 +89,13 @@ public record ReadOptions(
     }
 
     public ReadOptions withDefaultColumns() {
+        return withOnlyIgnoredColumns(List.of());
+    }
+
+    ReadOptions withOnlyIgnoredColumns(List<String> names) {
         return new ReadOptions(
                 List.of(),
-                List.of(),
+                names,
                 null,
                 hasHeader,
                 hasDecimalComma,

@@ -58,12 +58,13 @@ final class TextInput {
                         ByteOrderMark.UTF_32LE,
                         ByteOrderMark.UTF_32BE)
                 .get();
-        return new InputStreamReader(
+        Reader text = new InputStreamReader(
                 stream,
                 Charset.forName(Objects.requireNonNullElse(stream.getBOMCharsetName(), "UTF-8"))
                         .newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .replaceWith(String.valueOf(replacement)));
+        return stream.hasBOM() ? new ByteOrderMarkFilter(text) : text;
     }
 
     /** Spark and Hadoop write a file for an empty partition too. Any other empty file suggests a failed export. */

@@ -266,6 +266,7 @@ public final class VectorFiles implements RowSource {
                 List<InputFile> allInputs =
                         Stream.concat(inputs.stream(), otherInputs.stream()).toList();
                 ColumnOptionCheck.checkOptions(allInputs, options);
+                ColumnOptionCheck.checkAxisNumbers(inputs, options);
                 PartitionCheck.checkFiles(files, allInputs, options);
             }
             return omitEmptyFiles(files, options, otherInputs);

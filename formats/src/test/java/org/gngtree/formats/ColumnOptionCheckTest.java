@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ColumnOptionCheckTest {
     @TempDir
@@ -57,7 +56,6 @@ class ColumnOptionCheckTest {
     }
 
     @Test
-    @ExpectedToFail("K171: beside a table, the options do not show whether they are meant for a matrix too")
     void refusesAxisNumbersForAMatrixBesideATable() throws IOException {
         InputFile matrix =
                 LocalFile.describeFile(SampleRows.writeFile(directory.resolve("a.npy"), SampleRows.createRows()));
@@ -66,6 +64,11 @@ class ColumnOptionCheckTest {
 
         assertThatThrownBy(() -> VectorFiles.inspectFiles(List.of(matrix, table), options))
                 .hasMessageContaining("--vector-column");
+        assertThat(VectorFiles.inspectFiles(List.of(table), options, List.of(matrix)))
+                .hasSize(1);
+        assertThat(VectorFiles.inspectFiles(
+                        List.of(matrix, table), new ReadOptions(List.of("1", "2"), List.of(), null, null, null)))
+                .hasSize(2);
     }
 
     private static ReadOptions ignoreColumn(String name) {

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +64,18 @@ class RareFormsTest {
     void labelKeepsLeadingByteOrderMark(String name, String column) throws IOException {
         assertThat(readLabels(SampleRows.getResource(name), column))
                 .containsExactly("\ufeffa\u00a0b", Character.toString(0x1f600));
+    }
+
+    @Test
+    void byteOrderMarksOfAppendedGzipMembersAreNoPartOfLabels() throws IOException {
+        Path file = Files.createFile(directory.resolve("a.csv.gz"));
+        for (String lines : List.of("name,x\na,0.5\n", "b,1.5\r\n", "", "\"c\",2.5\n", "\"\ufeffd\",3.5\n", "")) {
+            try (OutputStream member = new GZIPOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+                member.write(("\ufeff" + lines).getBytes(StandardCharsets.UTF_8));
+            }
+        }
+
+        assertThat(readLabels(file, "name")).containsExactly("a", "b", "c", "\ufeffd");
     }
 
     @Test

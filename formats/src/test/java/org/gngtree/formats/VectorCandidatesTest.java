@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.gngtree.formats.storage.LocalFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +112,39 @@ class VectorCandidatesTest {
                 .asString()
                 .contains("the vector is 'box'")
                 .endsWith("(1): " + omittedName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 17, 18, 1536})
+    void base64EmbeddingIsAmbiguous(int dimension) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(dimension * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        new Random(1).doubles(dimension, -0.1, 0.1).forEach(value -> bytes.putFloat((float) value));
+
+        for (Path file : writeTextFiles(Base64.getEncoder().encodeToString(bytes.array()), "[10, 20]")) {
+            assertAmbiguous(file, 10, 20, 10, 20);
+        }
+    }
+
+    @Test
+    void digestsAndSequencesAreNoBase64Embeddings() {
+        Random random = new Random(1);
+        byte[] digest = new byte[64];
+        for (int index = 0; index < 100_000; index++) {
+            random.nextBytes(digest);
+            String hex = HexFormat.of().formatHex(digest);
+            StringBuilder sequence = new StringBuilder();
+            random.ints(88, 0, 4).forEach(base -> sequence.append("ACGT".charAt(base)));
+            for (String text : List.of(
+                    hex,
+                    sequence.toString(),
+                    Base64.getEncoder().encodeToString(digest),
+                    Base64.getEncoder().encodeToString(hex.getBytes(StandardCharsets.US_ASCII)),
+                    sequence.substring(0, 4).repeat(22),
+                    hex.substring(0, 4).repeat(22),
+                    Character.toString('a' + index % 26).repeat(88))) {
+                assertThat(TextList.parseText(text).length()).as(text).isZero();
+            }
+        }
     }
 
     @Test

@@ -13,8 +13,8 @@ import org.gngtree.api.ImportedFile;
  * condition also keeps the delayed commit of a killed command from applying after its repetition.
  */
 final class CommitCheck {
-    /** The last attempt is unconditional, so that frequent commits of other clients cannot starve a large import. */
-    private static final int MAX_ATTEMPT_COUNT = 32;
+    /** An attempt fails only if another import has committed, so this many parallel imports all succeed. */
+    private static final int MAX_ATTEMPT_COUNT = 128;
 
     private final ClusterApi client;
     private final String dataset;
@@ -35,7 +35,7 @@ final class CommitCheck {
     }
 
     DatasetStatus commitImport(long importId, int chunkCount) {
-        for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             try {
                 return client.commitImport(importId, chunkCount, lastFileId);
             } catch (ApiException failure) {
@@ -55,6 +55,11 @@ final class CommitCheck {
             lastFileId =
                     addedFiles.isEmpty() ? lastFileId : addedFiles.getLast().id();
         }
-        return client.commitImport(importId, chunkCount);
+        // This code leaves the import open.
+        throw new ApiException(
+                ErrorCode.UNAVAILABLE,
+                ("import %d is not committed, because other imports added files to dataset %s before each of its %d"
+                                + " attempts; repeat the command when they commit less often, which resumes it without a new upload")
+                        .formatted(importId, dataset, MAX_ATTEMPT_COUNT));
     }
 }

@@ -86,6 +86,20 @@ public final class FileImport {
 
     /** Appends all of {@code inputs} that are not skipped, or none. */
     public Result importFiles(List<InputFile> inputs) throws IOException {
+        try {
+            return attemptImport(inputs);
+        } catch (ApiException failure) {
+            if (!settings.skipsImported()
+                    || failure.getCode() != ErrorCode.CONFLICT
+                    || !String.valueOf(failure.getMessage()).endsWith("repeat the import without that file")) {
+                throw failure;
+            }
+            // Another command has committed one of the selected files, which a new selection skips.
+            return attemptImport(inputs);
+        }
+    }
+
+    private Result attemptImport(List<InputFile> inputs) throws IOException {
         Optional<DatasetStatus> existing = findDataset();
         long lastFileId = 0;
         if (existing.isPresent()) {
@@ -511,7 +525,10 @@ public final class FileImport {
                 }
                 ImportSession current = readSession.get();
                 ChunkTransfer transfer = transferFactory.apply(current);
-                if (!current.open() || current.storedChunkIndexes().size() == transfer.getChunkCount()) {
+                if (!current.open()) {
+                    return confirmCommit(session.id(), transfer.getChunkCount(), commitCheck, failure);
+                }
+                if (current.storedChunkIndexes().size() == transfer.getChunkCount()) {
                     throw failure;
                 }
                 // The commit has dropped the chunks that were lost.
@@ -527,6 +544,17 @@ public final class FileImport {
                 }
             }
             throw failure;
+        }
+    }
+
+    /** Identical commands share one import. Repeating its commit succeeds if another has committed it, and fails after an abort. */
+    private static DatasetStatus confirmCommit(
+            long importId, int chunkCount, CommitCheck commitCheck, ApiException conflict) {
+        try {
+            return commitCheck.commitImport(importId, chunkCount);
+        } catch (ApiException failure) {
+            conflict.addSuppressed(failure);
+            throw conflict;
         }
     }
 

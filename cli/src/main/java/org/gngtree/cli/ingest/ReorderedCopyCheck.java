@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gngtree.api.ImportedFile;
 import org.gngtree.cli.ingest.AnchoredRows.Anchor;
 import org.gngtree.formats.VectorFile;
@@ -35,6 +36,9 @@ final class ReorderedCopyCheck {
     private static final double MAX_CHANCE_PROBABILITY = 1e-8;
 
     private static final double MIN_SHARED_FRACTION = 0.75;
+
+    /** A lower fraction of a short file can consist of reference rows. */
+    private static final double MIN_SHORT_SHARED_FRACTION = 0.875;
 
     private final AnchoredRows storedRows;
     private final VectorFile file;
@@ -73,6 +77,52 @@ final class ReorderedCopyCheck {
                 .filter(entry -> canBePartialCopy(entry.getKey(), entry.getValue(), collisionProbability))
                 .map(Map.Entry::getKey)
                 .toList());
+        if (duplicateCount == 0) {
+            checkShortCopies(countAnchors(MAX_EQUAL_ANCHOR_COUNT).keySet().stream()
+                    .filter(this::canBeShortCopy)
+                    .toList());
+        }
+    }
+
+    /** Selects files of similar length that are too short for {@link #canBePartialCopy}. */
+    private boolean canBeShortCopy(ImportedFile known) {
+        long minRowCount = Math.min(known.rowCount(), file.rowCount());
+        return minRowCount >= FIRST_SAMPLE_COUNT && isShort(minRowCount) && coversBothFiles(known, minRowCount);
+    }
+
+    private static boolean isShort(long rowCount) {
+        return rowCount * 3 / 4 <= StoredRowCheck.MAX_SHARED_ROW_COUNT;
+    }
+
+    private boolean coversBothFiles(ImportedFile known, long sharedRowCount) {
+        return sharedRowCount >= MIN_SHORT_SHARED_FRACTION * Math.max(known.rowCount(), file.rowCount());
+    }
+
+    /** Compares all rows. Independent sparse signals on a fixed axis share as many, so they are exempt. */
+    private void checkShortCopies(List<ImportedFile> candidates) throws IOException {
+        if (candidates.isEmpty() || hasSparseAxis()) {
+            return;
+        }
+        List<ImportedFile> matches = filterBySamples(
+                candidates,
+                ImportedFile::rowCount,
+                (known, samples) -> coversBothFiles(known, samples.ranks().size()));
+        if (!matches.isEmpty()) {
+            throw storedRows.createError(file, matches.getFirst(), "shares at least 7/8 of the rows of both files");
+        }
+    }
+
+    /** Returns whether three quarters of the values of an axis are repetitions. A constant one can be a signal without an event. */
+    private boolean hasSparseAxis() throws IOException {
+        int rowCount = Math.toIntExact(file.rowCount());
+        int dimension = file.dimension();
+        float[] values = StoredRows.readRows(file, 0, rowCount).values();
+        return IntStream.range(0, dimension)
+                .anyMatch(axis -> IntStream.range(0, rowCount)
+                                .mapToDouble(row -> values[row * dimension + axis])
+                                .distinct()
+                                .count()
+                        <= rowCount / 4);
     }
 
     /** Counts the anchors that occur in the new file, except first and last rows, which can be reference rows. */
@@ -113,7 +163,7 @@ final class ReorderedCopyCheck {
     /** Independent files must be expected to share at most half of the shorter one, and a quarter of a copy's anchors must occur. */
     private boolean canBePartialCopy(ImportedFile known, long anchorCount, double collisionProbability) {
         long minRowCount = Math.min(known.rowCount(), file.rowCount());
-        return minRowCount * 3 / 4 > StoredRowCheck.MAX_SHARED_ROW_COUNT
+        return !isShort(minRowCount)
                 && collisionProbability * Math.max(known.rowCount(), file.rowCount()) <= 0.5
                 && 4 * anchorCount >= minRowCount / storedRows.getAnchorSpacing();
     }

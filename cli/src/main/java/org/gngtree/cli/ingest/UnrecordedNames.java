@@ -10,6 +10,7 @@ import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.formats.ColumnOrder;
+import org.gngtree.formats.ColumnRanges;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
 import org.gngtree.formats.TitleOrderCheck;
@@ -45,6 +46,7 @@ final class UnrecordedNames {
                         firstFile,
                         skippedCopy,
                         settings,
+                        getDimension(files),
                         header -> files.stream()
                                 .anyMatch(file -> ColumnOrder.compareNames(file.columnNames(), header.columnNames())
                                         != ColumnOrder.POSITIONAL))
@@ -62,6 +64,7 @@ final class UnrecordedNames {
                         firstFile,
                         skippedCopy,
                         settings,
+                        getDimension(files),
                         header -> findTitleRefusal(header, files).isPresent())
                 .flatMap(header -> findTitleRefusal(header, files));
         if (refusal.isPresent()) {
@@ -107,7 +110,8 @@ final class UnrecordedNames {
         Predicate<VectorFile> hasOtherOrder = header -> files.stream()
                 .map(file -> Objects.requireNonNullElse(columnOrder, file.columnNames()))
                 .anyMatch(names -> ColumnOrder.compareNames(names, header.columnNames()) != ColumnOrder.POSITIONAL);
-        if (findHeader(heldFile, skippedCopy, settings, hasOtherOrder).isPresent()) {
+        if (findHeader(heldFile, skippedCopy, settings, getDimension(files), hasOtherOrder)
+                .isPresent()) {
             throw new IOException(files.getFirst().input().getLocation()
                     + ": the dataset has not recorded its column names, and the imported file " + heldFile.name()
                     + " has other columns or another column order than the removed first file or a new file;"
@@ -132,6 +136,7 @@ final class UnrecordedNames {
                         heldFile,
                         skippedCopy,
                         settings,
+                        names.size(),
                         header -> !header.columnNames().isEmpty() && !hasUnrelatedNames(List.of(header), names))
                 .isPresent();
     }
@@ -174,6 +179,7 @@ final class UnrecordedNames {
             FileIdentity firstFile,
             @Nullable InputFile skippedCopy,
             FileImport.Settings settings,
+            int dimension,
             Predicate<VectorFile> isDecisive) {
         return Stream.of(
                         firstFile.name(),
@@ -181,8 +187,7 @@ final class UnrecordedNames {
                         skippedCopy == null ? null : skippedCopy.getLocation())
                 .filter(Objects::nonNull)
                 .distinct()
-                .flatMap(location -> listHeaderOptions(settings.readOptions()).stream()
-                        .flatMap(options -> readHeader(location, firstFile, settings, options, isDecisive).stream()))
+                .flatMap(location -> readHeader(location, firstFile, settings, dimension, isDecisive).stream())
                 .findFirst();
     }
 
@@ -197,7 +202,7 @@ final class UnrecordedNames {
             String location,
             FileIdentity firstFile,
             FileImport.Settings settings,
-            ReadOptions options,
+            int dimension,
             Predicate<VectorFile> isDecisive) {
         if (firstFile.chunks().isEmpty() || VectorFormat.findFormat(location).isEmpty()) {
             return Optional.empty();
@@ -206,26 +211,48 @@ final class UnrecordedNames {
             InputFile input = new InputLocations(settings.s3Access(), VectorFormat::isVectorFile, _ -> {})
                     .expandLocations(List.of(location))
                     .getFirst();
-            VectorFile header = VectorFile.readHeader(input, options);
-            return isDecisive.test(header)
-                            && startsWithChunk(
-                                    VectorFile.inspectFile(input, options),
-                                    firstFile.chunks().getFirst())
-                    ? Optional.of(header)
-                    : Optional.empty();
+            List<VectorFile> headers = readHeaders(input, listHeaderOptions(settings.readOptions()));
+            if (settings.readOptions().vectorColumns().isEmpty()
+                    && headers.stream().noneMatch(header -> header.dimension() == dimension)) {
+                // The file needed its own column options, which only the stored rows can confirm.
+                headers = readHeaders(input, ColumnRanges.listOptions(input, settings.readOptions(), dimension));
+            }
+            return headers.stream()
+                    .filter(isDecisive)
+                    .filter(header -> startsWithChunk(header, firstFile.chunks().getFirst()))
+                    .findFirst();
         } catch (IOException | PatternSyntaxException _) {
             // Users may delete or convert a file after its import. A name that does not exist is taken for a pattern.
             return Optional.empty();
         }
     }
 
-    private static boolean startsWithChunk(VectorFile file, FileIdentity.ChunkChecksums chunk) throws IOException {
-        if (file.rowCount() < chunk.rowCount()) {
-            return false;
-        }
-        try (VectorFile.RowCursor cursor = file.openCursor()) {
-            RowRange rows = RowRange.readRows(cursor, 0, chunk.rowCount(), file.dimension());
+    private static int getDimension(List<VectorFile> files) {
+        return files.getFirst().dimension();
+    }
+
+    /** Omits the {@code candidates} with which {@code input} is invalid. */
+    private static List<VectorFile> readHeaders(InputFile input, List<ReadOptions> candidates) {
+        return candidates.stream()
+                .flatMap(options -> {
+                    try {
+                        return Stream.of(VectorFile.readHeader(input, options));
+                    } catch (IOException _) {
+                        return Stream.empty();
+                    }
+                })
+                .toList();
+    }
+
+    private static boolean startsWithChunk(VectorFile header, FileIdentity.ChunkChecksums chunk) {
+        try {
+            // Counting the rows would read the whole file for each candidate. Reading fails if it has too few.
+            VectorFile file = new VectorFile(
+                    header.input(), header.options(), header.dimension(), chunk.rowCount(), header.columnNames());
+            RowRange rows = StoredRows.readRows(file, 0, chunk.rowCount());
             return KnownFiles.matchesChunk(chunk, rows.sumRows(0, chunk.rowCount()), List.of());
+        } catch (IOException _) {
+            return false;
         }
     }
 }

@@ -13,10 +13,23 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitCheckTest {
-    /** Another client adds a file directly before each attempt. */
     @Test
-    @ExpectedToFail(value = "K202: the 32nd attempt is unconditional", withExceptions = AssertionError.class)
     void importIsNeverCommittedAfterAnUncheckedFile() {
+        assertThatThrownBy(CommitCheckTest::commitBesideContinuousImports)
+                .isInstanceOf(ApiException.class)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K202: continuous commits of other imports starve a checked commit",
+            withExceptions = ApiException.class)
+    void importIsNotStarved() {
+        commitBesideContinuousImports();
+    }
+
+    /** Another client adds a file directly before each attempt. */
+    private static void commitBesideContinuousImports() {
         List<ImportedFile> files = new ArrayList<>();
         ClusterApi client = (ClusterApi) Proxy.newProxyInstance(
                 ClusterApi.class.getClassLoader(), new Class<?>[] {ClusterApi.class}, (_, method, arguments) -> {
@@ -30,7 +43,6 @@ class CommitCheckTest {
                     throw new ApiException(ErrorCode.CONFLICT, "last_file_id is " + arguments[2]);
                 });
 
-        assertThatThrownBy(() -> new CommitCheck(client, "dataset", 0, _ -> {}).commitImport(1, 1))
-                .isInstanceOf(ApiException.class);
+        new CommitCheck(client, "dataset", 0, _ -> {}).commitImport(1, 1);
     }
 }

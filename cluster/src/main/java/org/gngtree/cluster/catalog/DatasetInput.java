@@ -73,9 +73,10 @@ public record DatasetInput(
     /** Throws if a file after {@code seenFileId}, which the client of {@code source} has not examined, can conflict with it. */
     void checkLaterFiles(Import source, long seenFileId) {
         List<String> names = source.options().schema().columnNames();
+        List<String> axisNames = selectSchema().columnNames();
         boolean dependsOnAllFiles = seenFileId == 0
                 || !source.files().allowsDuplicates()
-                || (!names.isEmpty() && !names.equals(selectSchema().columnNames()));
+                || (!names.isEmpty() && !axisNames.isEmpty() && !names.equals(axisNames));
         Predicate<InputFile> canConflict = dependsOnAllFiles
                 ? _ -> true
                 : createContentFilter(source.files().fingerprints().values());
