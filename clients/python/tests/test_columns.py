@@ -102,6 +102,14 @@ def test_names_that_resemble_other_axes_are_refused(client, new_dataset):
     assert new_dataset.import_rows(create_frame(["width_mm", "height_mm", "depth_mm"])).row_count == 2
 
 
+def test_float_names_are_not_default_names(client, new_dataset):
+    frame = pd.DataFrame(np.eye(3), columns=[0.0, 1.0, 2.0])
+    new_dataset.import_rows(frame)
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.search(frame.iloc[:, [1, 0, 2]], 1).ids.ravel().tolist() == [0, 1, 2]
+
+
 def test_permuted_default_names_are_refused(new_dataset):
     frame = create_frame(None)
     assert new_dataset.import_rows(frame).column_names == ()

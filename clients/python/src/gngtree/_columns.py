@@ -56,7 +56,8 @@ def _read_names(values: object) -> ColumnNames:
         if np.iterable(names) and hasattr(type(values), attribute):
             labels = list(names)
             if len(labels) > 1:
-                return ColumnNames(tuple(map(str, labels)), labels == list(range(len(labels))))
+                texts = tuple(map(str, labels))
+                return ColumnNames(texts, labels == list(range(len(labels))) and all(map(str.isdigit, texts)))
             if labels and hasattr(values, "to_series") and attribute == "columns":
                 return _read_names(values.to_series())
             break

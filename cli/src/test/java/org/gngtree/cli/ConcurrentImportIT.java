@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command checks its files against those that another command commits while it runs. */
 class ConcurrentImportIT extends ImportFixture {
@@ -164,6 +165,16 @@ class ConcurrentImportIT extends ImportFixture {
                         .isEqualTo(100);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail("K232: a repetition that skips all files does not acknowledge their interrupted import")
+    void repetitionWithSkipImportedAcknowledgesTheImport() throws IOException {
+        Path file = writeFile("1.csv", "1.5,2.5\n");
+        importInputs(List.of(LocalFile.describeFile(file)), true);
+        assertRowCount(importNewFiles(), 1);
+
+        assertRowCount(runImport(file), 2);
     }
 
     @Test

@@ -105,6 +105,17 @@ class TitleOrderIT extends ImportFixture {
         assertFirstFileNamesTheAxes("x,name,y\n0.0,a,0.0\n");
     }
 
+    @Test
+    @ExpectedToFail("K231: the column names of a removed file still refuse their permutations")
+    void removedFileIsImportedAgainInTheCorrectedOrder() throws IOException {
+        assertRowCount(runImport(writeFile("1.csv", "width,height\n1.5,2.5\n")), 1);
+        Path file = writeFile("2.csv", "hoehe,breite\n4.5,3.5\n");
+        assertRowCount(runImport(file), 2);
+        runCommand("remove-file", "--id", 2).assertSuccess();
+
+        assertRowCount(runImport(file, "--vector-column=breite,hoehe"), 2);
+    }
+
     private void assertFirstFileNamesTheAxes(String text) throws IOException {
         Path first = writeFile(text.startsWith("{") ? "1.jsonl" : "1.csv", text);
         try (GngTreeClient client = createClient()) {

@@ -3,6 +3,7 @@ package org.gngtree.formats;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -37,7 +38,9 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         boolean isExplicit = !options.vectorColumns().isEmpty();
         if (options.keepsFileOrder()
                 || order == ColumnOrder.POSITIONAL
-                || (order == ColumnOrder.OVERLAPPING && isExplicit)) {
+                || (order == ColumnOrder.OVERLAPPING
+                        && isExplicit
+                        && !reordersAxes(selection.vectorNames, options.columnOrder()))) {
             return selection;
         }
         if (order == ColumnOrder.OVERLAPPING || isExplicit) {
@@ -51,6 +54,19 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                 .mapToInt(name -> selection.vectorIndexes[indexOfName(selection.vectorNames, name)])
                 .toArray();
         return createSelection(names, indexes, selection.labelIndex, selection.isAllScalars);
+    }
+
+    /** Returns whether common names move by different offsets. One offset is a sliding window, as in t2,t3 after t1,t2. */
+    private static boolean reordersAxes(List<String> names, List<String> axisNames) {
+        return Set.copyOf(axisNames).size() == axisNames.size()
+                && Set.copyOf(names).size() == names.size()
+                && names.size() == axisNames.size()
+                && IntStream.range(0, names.size())
+                                .filter(index -> indexOfName(axisNames, names.get(index)) >= 0)
+                                .map(index -> indexOfName(axisNames, names.get(index)) - index)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     /** Returns the columns that could be meant instead, if the vector is by default the only list. */

@@ -221,6 +221,15 @@ public record VectorFile(
             }
         }
 
+        /** Refuses a file without exactly {@code rowCount} rows. This consumes a text file, and so checks its end too. */
+        public void checkRowCount() throws IOException {
+            long actualRowCount = reader.countRows();
+            if (actualRowCount != rowCount) {
+                throw new InvalidVectorFileException(
+                        input.getLocation(), "has " + actualRowCount + " rows, but row_count is " + rowCount);
+            }
+        }
+
         void checkUnchanged() throws IOException {
             if (!input.isUnchanged()) {
                 throw new InvalidVectorFileException(input.getLocation(), "was modified while it was being read");

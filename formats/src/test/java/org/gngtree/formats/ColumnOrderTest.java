@@ -50,6 +50,19 @@ class ColumnOrderTest {
     }
 
     @Test
+    void newNameDoesNotPermitAnotherOrderOfTheKnownOnes() throws IOException {
+        List<String> axisNames = List.of("x", "y", "z");
+        String text = "x,y,z,w\n1,2,3,4\n";
+
+        for (ReadOptions options : List.of(selectColumns("y", "x", "w"), selectColumns("y", "w", "z"))) {
+            assertThatThrownBy(() -> readValues("a.csv", text, options.withColumnOrder(axisNames)))
+                    .hasMessageContaining("dataset's order");
+        }
+        assertThat(readValues("a.csv", text, selectColumns("y", "z", "w").withColumnOrder(axisNames)))
+                .containsExactly(2, 3, 4);
+    }
+
+    @Test
     void renamedColumnsThatResembleOtherAxesMustBeListed() throws IOException {
         assertThatThrownBy(() -> readValues("a.csv", "y_mm,X (mm)\n2,1\n", OPTIONS))
                 .hasMessageContaining("--vector-column");

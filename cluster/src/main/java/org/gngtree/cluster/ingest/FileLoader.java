@@ -146,22 +146,49 @@ public final class FileLoader {
         List<FileChunks> plan = FileChunks.planChunks(
                 request.files().stream().map(LoadRequest.SourceFile::rowCount).toList(), openImport.maxChunkRowCount());
         ImportLimits.reserveTaskMemory(plan.getLast().getEndIndex());
+        LoadRequest.SourceFile firstTable = findFirstTable(request, options);
         List<Task> tasks = new ArrayList<>();
         for (int fileIndex = 0; fileIndex < plan.size(); fileIndex++) {
             LoadRequest.SourceFile file = request.files().get(fileIndex);
             FileChunks chunks = plan.get(fileIndex);
             List<Integer> missingIndexes =
                     chunks.listMissingIndexes(openImport.chunks().keySet());
-            boolean hasRandomAccess = VectorFormat.findFormat(file.location())
-                    .filter(VectorFormat::hasRandomAccess)
-                    .isPresent();
-            int taskSize = hasRandomAccess ? 1 : missingIndexes.size();
+            LoadRequest.SourceFile orderSource = hasRandomAccess(file) || file.equals(firstTable) ? null : firstTable;
+            int taskSize = hasRandomAccess(file) ? 1 : missingIndexes.size();
             for (int offset = 0; offset < missingIndexes.size(); offset += taskSize) {
                 List<Integer> indexes = missingIndexes.subList(offset, offset + taskSize);
-                tasks.add(new Task(clientRequest, revision, openImport.id(), file, options, s3Access, chunks, indexes));
+                tasks.add(new Task(
+                        clientRequest,
+                        revision,
+                        openImport.id(),
+                        file,
+                        options,
+                        orderSource,
+                        s3Access,
+                        chunks,
+                        indexes));
             }
         }
         return tasks;
+    }
+
+    private static boolean hasRandomAccess(LoadRequest.SourceFile file) {
+        return VectorFormat.findFormat(file.location())
+                .filter(VectorFormat::hasRandomAccess)
+                .isPresent();
+    }
+
+    /** Returns the first file that can have column names, if neither the request nor the catalog gives their order. */
+    private static LoadRequest.@Nullable SourceFile findFirstTable(LoadRequest request, ReadOptions options) {
+        if (request.columnOrder() != null
+                || !options.columnOrder().isEmpty()
+                || !options.vectorColumns().isEmpty()) {
+            return null;
+        }
+        return request.files().stream()
+                .filter(file -> file.rowCount() > 0 && !hasRandomAccess(file))
+                .findFirst()
+                .orElse(null);
     }
 
     private static ReadOptions createReadOptions(LoadRequest request, List<String> defaultColumnOrder) {
@@ -204,7 +231,8 @@ public final class FileLoader {
         InputFile input = sources.describeFile(file.location(), file.revision(), task.s3Access());
         DecoderLimit limit = createDecoderLimit();
         long decoderBytes = estimateDecoderBytes(input, task.options(), limit);
-        VectorFile vectorFile = new VectorFile(input, task.options(), dimension, file.rowCount(), List.of());
+        VectorFile vectorFile =
+                new VectorFile(input, resolveOptions(task, limit), dimension, file.rowCount(), List.of());
         try (var _ = node.memory().reserveBytes(MemoryPool.DECODERS, decoderBytes);
                 VectorFile.RowCursor cursor = sources.runRead(() -> vectorFile.openCursor(limit))) {
             for (int index : task.chunkIndexes()) {
@@ -216,6 +244,20 @@ public final class FileLoader {
             return true;
         } catch (IOException error) {
             throw new UncheckedIOException(error);
+        }
+    }
+
+    private ReadOptions resolveOptions(Task task, DecoderLimit limit) {
+        LoadRequest.SourceFile source = task.orderSource();
+        if (source == null) {
+            return task.options();
+        }
+        InputFile input = sources.describeFile(source.location(), source.revision(), task.s3Access());
+        try (var _ =
+                node.memory().reserveBytes(MemoryPool.DECODERS, estimateDecoderBytes(input, task.options(), limit))) {
+            List<String> names = sources.runRead(
+                    () -> VectorFile.readHeader(input, task.options()).columnNames());
+            return names.size() > 1 ? task.options().withColumnOrder(names) : task.options();
         }
     }
 
@@ -243,13 +285,24 @@ public final class FileLoader {
                 : Math.min((long) rowCount * ChunkLabels.MAX_LABEL_BYTES, ImportSession.MAX_CHUNK_BYTES);
         try (MemoryBudget.Reservation reservation = node.memory()
                 .reserveBytes(MemoryPool.IMPORTS, READ_BUFFER_BYTES + rowBytes + LABEL_COPY_COUNT * maxLabelBytes)) {
-            FileChunks.Chunk chunk =
-                    sources.runRead(() -> task.chunks().readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES));
+            FileChunks.Chunk chunk = sources.runRead(() -> readChunk(task, cursor, index));
             reservation.forceResize(rowBytes
                     + LABEL_COPY_COUNT
                             * chunk.labels().stream().mapToLong(String::length).sum());
             storeChunk(task, index, chunk, rowCount);
         }
+    }
+
+    /** The client may not have inspected the file, so its last chunk is not stored before its end is checked. */
+    private static FileChunks.Chunk readChunk(Task task, VectorFile.RowCursor cursor, int index) throws IOException {
+        if (hasRandomAccess(task.file())) {
+            cursor.checkRowCount();
+        }
+        FileChunks.Chunk chunk = task.chunks().readChunk(cursor, index, ChunkLabels.MAX_LABEL_BYTES);
+        if (index == task.chunks().getEndIndex() - 1) {
+            cursor.checkRowCount();
+        }
+        return chunk;
     }
 
     private void storeChunk(Task task, int index, FileChunks.Chunk chunk, int rowCount) {
@@ -268,13 +321,18 @@ public final class FileLoader {
                 .submitCommand(task.clientRequest().wrapCommand(new ImportCommands.AddChunks(task.importId(), stored)));
     }
 
-    /** The chunks {@code chunkIndexes} of one file, for an import that is open at catalog revision {@code revision}. */
+    /**
+     * The chunks {@code chunkIndexes} of one file, for an import that is open at catalog revision {@code revision}.
+     *
+     * @param orderSource if not null, the file whose header gives the column order
+     */
     record Task(
             ClientRequest clientRequest,
             long revision,
             long importId,
             LoadRequest.SourceFile file,
             ReadOptions options,
+            LoadRequest.@Nullable SourceFile orderSource,
             @Nullable S3Access s3Access,
             FileChunks chunks,
             List<Integer> chunkIndexes) {}
