@@ -11,6 +11,7 @@ import org.gngtree.api.ClusterApi;
 import org.gngtree.api.ClusterStatus;
 import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster's status and a build's profile must not attribute to a healthy node what is merely unknown. */
 class StatusReportsTest {
@@ -37,6 +38,26 @@ class StatusReportsTest {
             assertThat(listNodesWithoutHeartbeat(callWorker(ClusterApi::getClusterStatus)))
                     .extracting(ClusterStatus.Node::heartbeatPending)
                     .containsExactly(false);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K240: a new replica makes the existing ones unconfirmed until their next heartbeats")
+    void drainReportsNoUnderReplicatedFile() {
+        scripted.runScenario(() -> {
+            scripted.importer.uploadFiles(1000, false);
+            scripted.convergence.awaitStorage();
+            String holder =
+                    scripted.listHolders(scripted.findFirstChunk()).getFirst().getName();
+            scripted.client.runWithRetries("drain", api -> api.setDraining(holder, true, "drain"));
+
+            CompletableFuture<Void> drain = scripted.client.startTask(() -> scripted.convergence.awaitDrain(holder));
+            while (!drain.isDone()) {
+                assertThat(callWorker(ClusterApi::getClusterStatus).underReplicatedBlobCount())
+                        .isZero();
+                scripted.client.sleep(Duration.ofMillis(20));
+            }
+            drain.join();
         });
     }
 

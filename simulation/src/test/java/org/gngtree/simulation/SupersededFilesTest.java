@@ -14,6 +14,7 @@ import org.gngtree.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes adopt a forced recovery of an old log, as from a test restore, and keep the files of the lost commands. */
 class SupersededFilesTest {
@@ -88,6 +89,21 @@ class SupersededFilesTest {
             scripted.importer.uploadFiles(3000, true);
             scripted.builds.awaitBuild(scripted.builds.submitBuild(scripted.dataset));
             forceRecovery(restoreOldLog);
+
+            deleteDataset();
+
+            assertThat(listBlobFiles()).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("K239: the files of a dataset that only lost commits knew outlive the deletion of its namesake")
+    void deletionOfARecreatedDatasetDeletesItsLostImports() {
+        scripted.runUnchecked(() -> {
+            Runnable restoreOldLog = scripted.cluster.backUpLog();
+            scripted.importer.uploadFiles(500, true);
+            forceRecovery(restoreOldLog);
+            generateDataset(datasetName);
 
             deleteDataset();
 
