@@ -43,7 +43,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     static void checkValid(VerifyReport report) {
         if (!report.valid()) {
-            throw new CommandFailure("version %d is invalid; its first problem: %s"
+            throw new CommandFailure("verification failed (checked version: %d); first problem: %s"
                     .formatted(report.version(), report.problems().getFirst()));
         }
     }

@@ -85,6 +85,7 @@ class VerifyTest {
 
             assertThat(report.damagedReplicas()).hasSize(damagedCount).allMatch(name -> name.startsWith(chunk.name()));
             assertThat(report.problems()).hasSize(damagedCount / 3).allMatch(problem -> problem.contains(chunk.name()));
+            assertThat(report.problems()).allMatch(problem -> problem.startsWith("input outside this version: "));
             assertThat(verifyDataset(1L).valid()).isTrue();
         });
     }

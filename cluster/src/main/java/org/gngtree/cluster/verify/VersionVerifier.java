@@ -168,7 +168,9 @@ public final class VersionVerifier {
                 .forEach(survey::removeFindings);
         Map<String, List<String>> usableReplicas = new TreeMap<>(survey.usableReplicas);
         usableReplicas.keySet().removeAll(versionNames);
-        return describeLostFiles(usableReplicas);
+        return describeLostFiles(usableReplicas).stream()
+                .map(problem -> "input outside this version: " + problem)
+                .toList();
     }
 
     private static List<String> summarizeProblems(List<String> problems) {

@@ -9,6 +9,8 @@ import org.gngtree.api.BuildStatus;
 import org.gngtree.api.DatasetStatus;
 import org.gngtree.api.ErrorCode;
 import org.gngtree.api.ImportSession;
+import org.gngtree.api.ScheduleStatus;
+import org.gngtree.api.VerifyReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +48,11 @@ public record AuditEntry(
         public static @Nullable Result summarizeResult(@Nullable Object reply) {
             return switch (reply) {
                 case Answer answer -> new Result(null, null, null, answer.version(), (long) answer.ids().length);
-                case BuildStatus build -> new Result(build.id(), null, build.dataset(), null, null);
+                case BuildStatus build -> new Result(build.id(), null, build.dataset(), build.version(), null);
                 case ImportSession session -> new Result(null, session.id(), null, null, null);
                 case DatasetStatus dataset -> new Result(null, null, dataset.name(), null, null);
+                case ScheduleStatus schedule -> new Result(null, null, schedule.dataset(), null, null);
+                case VerifyReport report -> new Result(null, null, null, report.version(), null);
                 case Map<?, ?> wrapper
                 when wrapper.get("answers") instanceof List<?> answers -> summarizeBatch(answers);
                 case null, default -> null;
