@@ -12,4 +12,4 @@
 **Not changed.** A coordinator still treats mixed log files as damage, logs a warning and drops the later entries. A refusal to start was not tried; it would also stop a
 member that can catch up from the others.
 
-**Tests.** None is automated. The tester's control runs, which follow the first, second and fourth correction, passed. The third was not run.
+**Tests.** None is automated. The tester's control runs, which follow the first, second and fourth correction, passed. So did its case for the third, with the certificates rotated in step 2: the revoked worker stayed out, and an import, a build and `verify` succeeded.
