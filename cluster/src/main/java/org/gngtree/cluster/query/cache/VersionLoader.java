@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.Catalog;
 import org.gngtree.cluster.catalog.Dataset;
+import org.gngtree.cluster.catalog.Member;
 import org.gngtree.cluster.membership.NodeContext;
 import org.gngtree.cluster.rpc.Broadcast;
 import org.gngtree.cluster.rpc.HedgePolicy;
@@ -29,6 +31,9 @@ public final class VersionLoader {
             "version.activate", RpcMethod.Purpose.CONTROL, Duration.ofSeconds(15), Long.class, Long.class);
     private static final HedgePolicy STRAGGLER_POLICY =
             new HedgePolicy(Duration.ofSeconds(15), 4, Duration.ofMinutes(5));
+
+    /** Short, because each activation takes this long while a machine is switched off. */
+    private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeContext node;
     private final BlobStore store;
@@ -61,7 +66,7 @@ public final class VersionLoader {
                             .add(shard));
         }
         Map<String, Set<String>> confirmedNames = new TreeMap<>();
-        callReachableNodes(LOAD, name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of())))
+        callNodes(listLiveNodes(), LOAD, name -> new LoadRequest(manifest, shardsByNode.getOrDefault(name, List.of())))
                 .forEach((name, reply) -> confirmedNames.put(name, reply.names()));
         return confirmedNames;
     }
@@ -71,9 +76,22 @@ public final class VersionLoader {
         roles.markBuiltShard(name);
     }
 
-    /** Waits until the reachable nodes know {@code revision}. */
+    /**
+     * Waits until the reachable nodes know {@code revision}. A node that counts as down is called too, because one with an
+     * unusable disk sends no heartbeats but answers queries.
+     */
     public void activateRevision(long revision) {
-        callReachableNodes(ACTIVATE, name -> revision);
+        List<String> liveNames = listLiveNodes();
+        Map<String, Member> downMembers = new TreeMap<>(node.getCatalog().members());
+        liveNames.forEach(downMembers::remove);
+        // These calls bypass Peers, where a failure would keep a node suspected after its restart.
+        List<CompletableFuture<Boolean>> downNodeWaits = downMembers.values().stream()
+                .map(member ->
+                        node.tasks().forkTask(() -> node.rpc().callNode(member.descriptor(), ACTIVATE, revision)))
+                .map(call -> node.tasks().forkTask(() -> node.tasks().awaitDone(call, DOWN_NODE_TIMEOUT)))
+                .toList();
+        callNodes(liveNames, ACTIVATE, name -> revision);
+        downNodeWaits.forEach(CompletableFuture::join);
     }
 
     /** Opens the files of the latest versions in advance, for example after a restart. */
@@ -90,11 +108,14 @@ public final class VersionLoader {
         }
     }
 
-    private <Q, R> SortedMap<String, R> callReachableNodes(
-            RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
-        List<String> names = node.getCatalog().members().keySet().stream()
+    private List<String> listLiveNodes() {
+        return node.getCatalog().members().keySet().stream()
                 .filter(name -> !node.catalogClient().hasHeartbeatTimedOut(name))
                 .toList();
+    }
+
+    private <Q, R> SortedMap<String, R> callNodes(
+            List<String> names, RpcMethod<Q, R> method, Function<String, Q> requestFunction) {
         return Broadcast.callEach(
                 node.scheduler(),
                 STRAGGLER_POLICY,
