@@ -45,6 +45,7 @@ public final class Leadership {
     private final FailureDetector failureDetector;
     private final HeartbeatPoller heartbeatPoller;
     private final UpdateThrottle updateThrottle;
+    private final FetchStallDetector fetchStallDetector;
     private final SlowNodeDetector slowNodeDetector = new SlowNodeDetector();
     private final Map<String, Registration> pendingRegistrations = new ConcurrentSkipListMap<>();
     private final SharedAction registrationCommit = new SharedAction(this::commitRegistrations);
@@ -74,6 +75,7 @@ public final class Leadership {
         failureDetector.inheritSilences(node.catalogClient().getSilenceNanos());
         this.heartbeatPoller = new HeartbeatPoller(node, failureDetector);
         this.updateThrottle = new UpdateThrottle(node.scheduler());
+        this.fetchStallDetector = new FetchStallDetector(node.scheduler());
     }
 
     public boolean isCurrent() {
@@ -259,6 +261,10 @@ public final class Leadership {
     /** Returns the last heartbeat of {@code name} unless the node is unresponsive. */
     public Optional<Heartbeat> findHeartbeat(String name) {
         return failureDetector.findHeartbeat(name);
+    }
+
+    public FetchStallDetector getFetchStallDetector() {
+        return fetchStallDetector;
     }
 
     /** The error code tells {@link CatalogClient} that its process must end. */

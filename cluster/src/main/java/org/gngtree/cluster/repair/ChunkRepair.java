@@ -75,6 +75,10 @@ final class ChunkRepair {
                 LOG.warn("Chunk {} had no intact replica, and is restored on {}", name, restorer);
                 loss = null;
             } else {
+                // A restorer that reaches at most half of the live workers is the likely cause of the missing rows.
+                if (2 * result.searches().size() <= liveWorkers.size()) {
+                    failureCount++;
+                }
                 commitPartialChunk(name, result.blob(), restorer);
                 recordLoss(lost, result, attemptNanoTime);
             }

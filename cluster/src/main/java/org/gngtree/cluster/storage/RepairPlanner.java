@@ -49,6 +49,9 @@ public final class RepairPlanner {
             leadership.initializeReplicaCount();
         }
         ReplicaHealth health = new ReplicaHealth(leadership);
+        leadership
+                .getFetchStallDetector()
+                .recordPendingFetches(health.listPendingFetches(), health::hasConfirmedReplica);
         Catalog catalog = health.getCatalog();
         Placement placement = replicator.getPlacement(catalog);
         RepairTargets targets = new RepairTargets(health, placement);
@@ -145,9 +148,17 @@ public final class RepairPlanner {
                     .filter(worker -> health.acceptsData(worker) || !health.reportsMissing(worker, blob))
                     .toList();
         }
-        return confirmed.containsAll(viable) && placement.isSufficient(viable)
-                ? dropSurplusReplicas(placement, viable)
-                : blob.replicas();
+        if (!confirmed.containsAll(viable) || !placement.isSufficient(viable)) {
+            return blob.replicas();
+        }
+        List<String> kept = dropSurplusReplicas(placement, viable);
+        List<String> stalled = health.listStalledReplicas(blob);
+        // While a zone is missing, the next pass would add a dropped worker again, with a new timeout.
+        return stalled.isEmpty() || placement.isSpread(kept)
+                ? kept
+                : blob.replicas().stream()
+                        .filter(worker -> kept.contains(worker) || stalled.contains(worker))
+                        .toList();
     }
 
     /**

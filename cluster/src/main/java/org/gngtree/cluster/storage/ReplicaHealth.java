@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BlobKind;
 import org.gngtree.cluster.catalog.Catalog;
@@ -17,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  * takes time linear in the member count. The queries run for every blob of a pass, and therefore avoid streams.
  */
 public final class ReplicaHealth {
-    private static final MemberState UNKNOWN = new MemberState(null, false, true, true);
+    private static final MemberState UNKNOWN = new MemberState(null, false, true, true, Set.of());
+
+    /** With a single source, the fault may be the source's, and the other copies of its rows must be kept. */
+    private static final int MIN_STALL_SOURCE_COUNT = 2;
+
+    /** Bounds the replica list of a blob whose sources no worker can reach. */
+    private static final int MAX_STALLED_REPLICA_COUNT = 6;
 
     private final Catalog catalog;
     private final Map<String, MemberState> states = new HashMap<>();
@@ -33,7 +40,8 @@ public final class ReplicaHealth {
                             heartbeat,
                             member.acceptsData(),
                             leadership.hasHeartbeatTimedOut(name),
-                            leadership.isRepairDue(name)));
+                            leadership.isRepairDue(name),
+                            leadership.getFetchStallDetector().getStalledBlobs(name)));
             if (heartbeat != null) {
                 heartbeat
                         .unlistedBlobs()
@@ -121,7 +129,42 @@ public final class ReplicaHealth {
         MemberState state = getState(worker);
         return state.acceptsData()
                 && !state.isRepairDue()
-                && (!reportsMissing(worker, blob) || hasSpaceFor(worker, blob));
+                && (!reportsMissing(worker, blob)
+                        || (hasSpaceFor(worker, blob)
+                                && !listStalledReplicas(blob).contains(worker)));
+    }
+
+    /** Returns the replicas whose workers fail to fetch {@code blob} from its confirmed replicas, without those that are draining. */
+    List<String> listStalledReplicas(Blob blob) {
+        List<String> stalled = new ArrayList<>();
+        for (String worker : blob.replicas()) {
+            if (getState(worker).stalledBlobs().contains(blob.name())
+                    && stalled.size() < MAX_STALLED_REPLICA_COUNT
+                    && isFetchPending(worker, blob)) {
+                stalled.add(worker);
+            }
+        }
+        return stalled;
+    }
+
+    /** Returns, by worker, the names of the missing blobs whose fetch is expected to succeed. */
+    Map<String, List<String>> listPendingFetches() {
+        Map<String, List<String>> blobNamesByWorker = new HashMap<>();
+        for (Blob blob : catalog.blobs().values()) {
+            for (String worker : blob.replicas()) {
+                if (isFetchPending(worker, blob)) {
+                    blobNamesByWorker
+                            .computeIfAbsent(worker, _ -> new ArrayList<>())
+                            .add(blob.name());
+                }
+            }
+        }
+        return blobNamesByWorker;
+    }
+
+    boolean hasConfirmedReplica(String worker, String blobName) {
+        Blob blob = catalog.blobs().get(blobName);
+        return blob != null && listConfirmedReplicas(blob).contains(worker);
     }
 
     boolean isAlive(String worker) {
@@ -161,10 +204,21 @@ public final class ReplicaHealth {
         return heartbeat != null && heartbeat.missingBlobs().contains(blob.name());
     }
 
+    private boolean isFetchPending(String worker, Blob blob) {
+        return reportsMissing(worker, blob)
+                && acceptsData(worker)
+                && hasSpaceFor(worker, blob)
+                && listConfirmedReplicas(blob).size() >= MIN_STALL_SOURCE_COUNT;
+    }
+
     private MemberState getState(String worker) {
         return states.getOrDefault(worker, UNKNOWN);
     }
 
     private record MemberState(
-            @Nullable Heartbeat heartbeat, boolean acceptsData, boolean hasHeartbeatTimedOut, boolean isRepairDue) {}
+            @Nullable Heartbeat heartbeat,
+            boolean acceptsData,
+            boolean hasHeartbeatTimedOut,
+            boolean isRepairDue,
+            Set<String> stalledBlobs) {}
 }

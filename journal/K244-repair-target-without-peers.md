@@ -1,0 +1,22 @@
+# K244: a live worker that could not reach its peers stalled repair
+
+**Found by** an independent model tester (core). **Fixed.**
+
+**Symptom.** One worker reached the coordinator but no other worker. The files assigned to it stayed under-replicated, and no worker deleted a retired version's row files.
+In the simulation, a drain never ended either, and a lost chunk was not restored if that worker was its first replica.
+
+**Cause.** A missing replica counted as viable for as long as its worker was alive and had space. `ChunkRepair` changed the restorer only after an error, and a restorer that reaches nobody reports missing rows instead.
+
+**Fix.** `FetchStallDetector` marks a replica as stalled once it has been missing for a minute in which its worker fetched no file and two other replicas were confirmed. A stalled replica is not viable: repair adds
+another worker, and the deletion of row files does not wait for it. As before, a replica is dropped only once enough others are confirmed. A restorer that misses rows, and has reached at most half of the live workers, is replaced.
+
+| Rule | Reason |
+|---|---|
+| A finished fetch restarts the worker's timeouts | A long queue would otherwise multiply the copies |
+| Two replicas must be confirmed | The only source may be the isolated worker, and its rows must not lose their other copies |
+| At most six replicas of a file count as stalled | With unreachable sources, every worker would be listed in the end |
+| A stalled replica stays listed while the file lacks a zone | Repair would add it again with a new timeout, which would block the deletion of row files |
+
+**Cost.** Each such target delays a file's repair by a minute. A single fetch that takes longer causes a surplus copy. Repair still waits if a file has one confirmed replica and both of its targets are isolated.
+
+**Tests.** `UnreachablePeersTest`.

@@ -1,0 +1,117 @@
+package org.gngtree.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.gngtree.api.ExecutionPlan;
+import org.gngtree.cluster.catalog.Blob;
+import org.gngtree.simulation.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One worker reaches the coordinators, and so stays alive, but reaches no other worker. */
+class UnreachablePeersTest {
+    private static final Duration REPAIR_DURATION = Duration.ofMinutes(4);
+
+    /** The isolated worker is empty, so repair prefers it. */
+    @ParameterizedTest(name = "the holder is drained, not lost: {0}")
+    @ValueSource(booleans = {true, false})
+    void repairReplacesATargetThatCannotFetch(boolean isDrained) {
+        ScriptedCluster scripted = new ScriptedCluster(4, 1);
+        scripted.runScenario(() -> {
+            scripted.importer.uploadDistinctRows(5000);
+            scripted.importer.uploadDistinctRows(5000);
+            scripted.importer.uploadDistinctRows(5000);
+            String isolated = addIsolatedWorker(scripted, "zone-0");
+            String holder = scripted.findFirstChunk().replicas().getFirst();
+
+            if (isDrained) {
+                scripted.client.runWithRetries("drain", api -> api.setDraining(holder, true, null));
+            } else {
+                scripted.cluster.getNode(holder).getMachine().killProcess();
+            }
+
+            scripted.convergence.waitUntilResolved(
+                    "replicas-are-replaced",
+                    () -> scripted.cluster.getCommittedCatalog().blobs().values().stream()
+                            .filter(blob -> blob.replicas().contains(holder)
+                                    || blob.replicas().contains(isolated))
+                            .map(Blob::toString)
+                            .findFirst()
+                            .orElse(null));
+        });
+    }
+
+    @Test
+    void retiredRowFilesAreDeletedWhileTheOnlyWorkerOfAZoneCannotFetch() {
+        RowFileScenario scenario = new RowFileScenario(2, 5);
+        ScriptedCluster scripted = scenario.scripted;
+        scripted.runUnchecked(() -> {
+            scripted.importer.uploadDistinctRows(RowFileScenario.ROW_COUNT);
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+            Set<String> retiredNames = scenario.listRowFiles().keySet();
+            scenario.buildVersion(ExecutionPlan.RowFiles.NONE);
+            SimulatedNode drained = scripted.cluster.getNode("worker-2");
+            String isolated =
+                    addIsolatedWorker(scripted, drained.getDescriptor().zone());
+
+            scripted.client.runWithRetries("drain", api -> api.setDraining(drained.getName(), true, null));
+            scripted.client.runWithRetries("retention", api -> api.setRetention(scripted.dataset.getName(), 1, "key"));
+            scripted.client.sleep(REPAIR_DURATION);
+
+            assertThat(scenario.listRowFiles().keySet()).doesNotContainAnyElementsOf(retiredNames);
+            Blob chunk = scripted.findFirstChunk();
+            assertThat(chunk.replicas()).hasSize(4).contains(isolated).doesNotContain(drained.getName());
+            scripted.client.sleep(REPAIR_DURATION);
+            assertThat(scripted.findFirstChunk()).isEqualTo(chunk);
+        });
+    }
+
+    @Test
+    void anotherWorkerRestoresALostChunk() {
+        RowFileScenario scenario = new RowFileScenario();
+        ScriptedCluster scripted = scenario.scripted;
+        scenario.runChecks(ExecutionPlan.RowFiles.ON_BUILDER, () -> {
+            Blob chunk = scripted.findFirstChunk();
+            List<SimulatedNode> holders = scripted.listHolders(chunk);
+            // The second version has no row file on the first replica, which is the preferred restorer.
+            holders.getFirst().getMachine().killProcess();
+            scenario.buildVersion(ExecutionPlan.RowFiles.ON_BUILDER);
+            isolateFromWorkers(scripted, holders.getFirst());
+            scripted.cluster.startNode(holders.getFirst());
+            scripted.convergence.awaitNodes();
+
+            for (SimulatedNode holder : holders) {
+                holder.getMachine().killProcess();
+                holder.getMachine().getDisk().destroyFile(chunk.name());
+                scripted.cluster.startNode(holder);
+            }
+
+            scripted.convergence.waitUntilResolved(
+                    "chunk-is-restored",
+                    () -> scripted.cluster.hasIntactFile(holders.getLast().getName(), chunk.name())
+                            ? null
+                            : chunk.name() + " is lost");
+        });
+    }
+
+    private static String addIsolatedWorker(ScriptedCluster scripted, String zone) {
+        scripted.cluster.addWorker(zone);
+        SimulatedNode worker = scripted.cluster.getNodes().getLast();
+        isolateFromWorkers(scripted, worker);
+        scripted.convergence.awaitNodes();
+        return worker.getName();
+    }
+
+    private static void isolateFromWorkers(ScriptedCluster scripted, SimulatedNode worker) {
+        scripted.cluster.getNetwork().addPartition((source, target) -> {
+            List<SimulatedNode> ends = List.of(scripted.cluster.getNode(source), scripted.cluster.getNode(target));
+            return !source.equals(target)
+                    && ends.contains(worker)
+                    && ends.stream().allMatch(SimulatedNode::isWorker);
+        });
+    }
+}
