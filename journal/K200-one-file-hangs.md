@@ -14,7 +14,7 @@ That alone left three gaps, and caused a regression:
 
 - The worker refused all scans and chunk reads of queries, also of readable files whose last replica it had (found by an independent model tester (storage)).
   It now refuses those only while the probe itself hangs.
-- A hung `open` was not recorded (the same tester). It now counts as a read. A write, fsync, rename or deletion that hangs for only one file is not recorded.
+- A hung `open` was not recorded (the same tester). It now counts as a read. [K236](K236-one-hung-write.md) added writes, fsyncs, renames and deletions.
 - The scrubber stayed blocked, and the tester's script still failed that check. It now waits 10 s for a check, starts the next beside it, and skips files whose
   check is still running. Checks have their own threads, since a build's reads of the hung file can block all background threads.
 - Reads of a mapped cell file were not recorded, although its uncached regions are read with `pread` (found by reading the code). Those reads now pass through the monitor.
@@ -24,7 +24,7 @@ That alone left three gaps, and caused a regression:
 **Rejected.** Only marking the file as damaged. A blocked read cannot be cancelled, so its thread, task slot and caller stay blocked, and repair would reread the file first.
 
 **Cost.** One such file takes its whole worker out, so a cluster of three workers accepts no import or build until the operator moves the file away and restarts that worker.
-Its calls that last over 30 s fail, and each query or scan that needs the hung file itself blocks one more of its threads.
+Its calls that last over 30 s fail, and each query or scan that needs the hung file itself blocks one more of its threads, up to [a limit](K237-hung-reads-exhaust-pools.md).
 Each read adds and removes an entry of a concurrent map. Up to four checks of the scrubber overlap on a very slow disk, and four hung files stop it.
 
 With the fix, the tester's script saw both builds commit within 70 s of its start, the corrupt file repaired, and all replicas leave that worker (one run).

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ class FailedDiskTest {
 
     private final Set<String> failingMethods = new HashSet<>();
     private final Set<WorkClass> exhaustedPools = EnumSet.noneOf(WorkClass.class);
+    private final Set<String> multiByteFileNames = new HashSet<>();
     private String failedWorker = "";
     private Predicate<String> isFailingFile = _ -> true;
     private boolean hangsInsteadOfFailing;
@@ -102,6 +104,23 @@ class FailedDiskTest {
             isFailingFile = scripted.findFirstChunk().name()::equals;
             hangsInsteadOfFailing = true;
             failingMethods.add(methodName);
+            scripted.client.sleep(Duration.ofMinutes(10));
+            checkReplicaIsReplaced();
+            scripted.convergence.awaitNodes();
+        });
+    }
+
+    /** One call hangs during the repair of a corrupt replica. The probe's files, which have one byte, are not affected. */
+    @ParameterizedTest
+    @ValueSource(strings = {"appendBytes", "syncContents", "renameFile", "close", "deleteFile"})
+    void replacesAReplicaIfOneWriteOfItsRepairHangs(String methodName) {
+        scripted.runScenario(() -> {
+            SimulatedDisk disk = importChunk().getMachine().getDisk();
+            multiByteFileNames.clear();
+            isFailingFile = multiByteFileNames::contains;
+            hangsInsteadOfFailing = true;
+            failingMethods.add(methodName);
+            disk.getFiles().get(scripted.findFirstChunk().name()).invertByte(0);
             scripted.client.sleep(Duration.ofMinutes(10));
             checkReplicaIsReplaced();
             scripted.convergence.awaitNodes();
@@ -281,6 +300,30 @@ class FailedDiskTest {
     }
 
     @Test
+    void workerWhoseDiskThreadsAreBlockedForwardsRowsAndLabels() {
+        scripted.runUnchecked(() -> {
+            SimulatedNode worker = importChunk();
+            exhaustedPools.add(WorkClass.DISK);
+            scripted.client.sleep(Duration.ofSeconds(45));
+            long importId = scripted.client
+                    .callWithRetries("begin", api -> api.beginImport("other", new ImportRequest(1, 0), "key"))
+                    .id();
+
+            scripted.client.callNode(worker, api -> {
+                api.uploadChunk(importId, 0, null, new byte[Float.BYTES]);
+                api.uploadLabels(importId, 0, List.of("label"));
+                return true;
+            });
+
+            assertThat(scripted.cluster
+                            .getCommittedCatalog()
+                            .requireImport(importId)
+                            .chunks())
+                    .hasSize(1);
+        });
+    }
+
+    @Test
     void deletesTemporaryFilesOnceTheDiskIsWritableAgain() {
         scripted.runScenario(() -> {
             SimulatedDisk disk = importChunk().getMachine().getDisk();
@@ -372,6 +415,9 @@ class FailedDiskTest {
     private <T> T injectFailures(String nodeName, String fileName, Class<T> type, T target) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    if (method.getName().equals("appendBytes") && ((ByteBuffer) arguments[0]).remaining() > 1) {
+                        multiByteFileNames.add(fileName);
+                    }
                     while (nodeName.equals(failedWorker)
                             && isFailingFile.test(
                                     arguments != null && arguments[0] instanceof String name ? name : fileName)

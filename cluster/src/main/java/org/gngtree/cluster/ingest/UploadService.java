@@ -75,7 +75,7 @@ public final class UploadService {
         Catalog catalog = requireImport(clientRequest, importId);
         Import openImport = catalog.requireOpenImport(importId);
         int rowCount =
-                node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> validateRows(openImport, chunkIndex, rows));
+                node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> validateRows(openImport, chunkIndex, rows));
         ChunkWriter.Target target = new ChunkWriter.Target(catalog.revision(), importId, chunkIndex, rowCount);
         buffers.offerBytes(
                 rows,
@@ -96,7 +96,7 @@ public final class UploadService {
         Arguments.checkRange(
                 "the label count", Arguments.checkPresent("labels", labels).size(), 1, openImport.maxChunkRowCount());
         LabelList encoded =
-                node.scheduler().runWork(Scheduler.WorkClass.DISK, () -> LabelList.encodeLabels(chunkIndex, labels));
+                node.scheduler().runWork(Scheduler.WorkClass.UPLOAD, () -> LabelList.encodeLabels(chunkIndex, labels));
         ByteBuffer offsets =
                 ByteBuffer.allocate(encoded.offsets().length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         offsets.asIntBuffer().put(encoded.offsets());

@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
  * {@code java.util.concurrent} locks and on this interface, but never while it holds a monitor.
  */
 public interface Scheduler {
+    /** The number of threads of {@link WorkClass#DISK}. */
+    int DISK_THREAD_COUNT = 16;
+
     /** Returns monotonic time. All timeouts use it, so a wall clock jump has no effect on them. */
     long getNanoTime();
 
@@ -59,6 +62,8 @@ public interface Scheduler {
         EXPENSIVE_QUERY,
         /** Decoding manifests: normal priority, one thread per call, so that hung reads cannot block it. */
         MANIFEST,
+        /** Validating uploaded rows and encoding uploaded labels: like {@link #MANIFEST}. */
+        UPLOAD,
         /** Merging large answers: the share of {@link #EXPENSIVE_QUERY}, on threads that never read the disk. */
         MERGE,
         /** Building, importing and verifying: one thread more than cores. */

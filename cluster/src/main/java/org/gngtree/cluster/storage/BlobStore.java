@@ -35,6 +35,7 @@ public final class BlobStore {
     private final long reservedBytes;
     private final IntactFiles intactFiles;
     private final WriteFailures writeFailures;
+    private final FileReadLimiter readLimiter;
 
     /** The temporary files whose deletion has failed. */
     private final Set<String> abandonedNames = new ConcurrentSkipListSet<>();
@@ -47,6 +48,7 @@ public final class BlobStore {
         this.reservedBytes = reservedBytes;
         this.intactFiles = new IntactFiles(disk);
         this.writeFailures = new WriteFailures(scheduler);
+        this.readLimiter = new FileReadLimiter(scheduler);
     }
 
     /** Deletes temporary files and lists the blobs. Must finish before any other method is called. */
@@ -130,7 +132,7 @@ public final class BlobStore {
 
     private <T> T useBlob(
             String name, Scheduler.WorkClass workClass, Scheduler.Work<ByteSource> opener, FileReader<T> reader) {
-        return scheduler.runWork(workClass, () -> {
+        return readLimiter.runRead(name, workClass, () -> {
             long generation = intactFiles.getGeneration(name);
             try (ByteSource source = opener.run()) {
                 return reader.readFile(source);

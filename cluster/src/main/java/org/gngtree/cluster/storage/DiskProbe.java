@@ -3,32 +3,26 @@ package org.gngtree.cluster.storage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.gngtree.cluster.runtime.Tasks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes, fsyncs and reads a small file periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. A read of any
- * other file that exceeds the timeout counts as a hang too, because it cannot be cancelled and each repetition blocks another thread.
+ * Writes, fsyncs and reads a small file periodically, to detect a disk that fails or hangs. See journal/disk-failures.md. An operation on any
+ * other file that exceeds its timeout counts as a hang too, because it cannot be cancelled and each repetition blocks another thread.
  */
 public final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final Duration INTERVAL = Duration.ofSeconds(5);
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final long TIMEOUT_PROBE_COUNT = TIMEOUT.dividedBy(INTERVAL);
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final Tasks tasks;
     private final BlobStore store;
     private final MonitoredDisk disk;
 
-    /** The next read id at each recent probe. Unlike a clock, a count of probes does not advance while the process is paused. */
-    private final Queue<Long> readIdLimits = new ArrayDeque<>();
-
-    private volatile boolean hasHungRead;
+    private volatile boolean hasHungOperation;
     private volatile boolean isWritable = true;
     private volatile boolean isReadable = true;
     private volatile boolean isHung;
@@ -51,9 +45,9 @@ public final class DiskProbe {
         return isHung() || !isReadable;
     }
 
-    /** Returns whether the running probe or another read has exceeded the timeout. */
+    /** Returns whether the running probe or another operation has exceeded its timeout. */
     public boolean isHung() {
-        return isHung || hasHungRead;
+        return isHung || hasHungOperation;
     }
 
     /** Returns whether the running probe has exceeded the timeout, which indicates that the whole disk hangs. */
@@ -66,22 +60,20 @@ public final class DiskProbe {
         return isWritable;
     }
 
-    private void checkRunningReads() {
-        readIdLimits.add(disk.getNextReadId());
-        if (readIdLimits.size() > TIMEOUT_PROBE_COUNT) {
-            Optional<String> fileName = disk.findRunningRead(readIdLimits.remove());
-            if (fileName.isPresent() && !hasHungRead) {
-                LOG.warn(
-                        "A read of {} has not finished in {} s; heartbeats stop until it does",
-                        fileName.get(),
-                        TIMEOUT.toSeconds());
-            }
-            hasHungRead = fileName.isPresent();
+    private void checkRunningOperations() {
+        Optional<MonitoredDisk.Operation> operation = disk.findOverdueOperation(disk.advanceClock(INTERVAL));
+        if (operation.isPresent() && !hasHungOperation) {
+            LOG.warn(
+                    "A {} of {} has not finished in {} s; heartbeats stop until it does",
+                    operation.get().type(),
+                    operation.get().fileName(),
+                    operation.get().timeoutSeconds());
         }
+        hasHungOperation = operation.isPresent();
     }
 
     private void probeDisk() {
-        checkRunningReads();
+        checkRunningOperations();
         CompletableFuture<Boolean> result = tasks.forkTask(this::tryWriteFile);
         if (!tasks.awaitDone(result, TIMEOUT)) {
             isHung = true;

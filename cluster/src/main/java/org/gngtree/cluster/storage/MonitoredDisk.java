@@ -2,6 +2,7 @@ package org.gngtree.cluster.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,26 +13,40 @@ import org.gngtree.cluster.runtime.Scheduler;
 import org.gngtree.core.data.ByteSource;
 
 /**
- * Records the running reads of a disk under ascending ids, so that the {@link DiskProbe} detects one that hangs. Copies of cached
+ * Records the running operations of a disk, so that the {@link DiskProbe} detects one that hangs. Copies of cached
  * pages from a memory mapping are not recorded. Thread-safe.
+ *
+ * <p>Timeouts use a clock that only the probe advances. It excludes pauses of the process and the time that probes wait for a slow disk.
  */
 public final class MonitoredDisk implements Disk {
+    private static final long READ_TIMEOUT_SECONDS = DiskProbe.TIMEOUT.toSeconds();
+    private static final long WRITE_TIMEOUT_SECONDS = 2 * READ_TIMEOUT_SECONDS;
+
+    /** An operation on a new file may have to write all of its bytes, which extend the timeout at this rate. */
+    private static final long MIN_WRITE_BYTES_PER_SECOND = 1 << 20;
+
     private final Disk disk;
-    private final AtomicLong nextReadId = new AtomicLong();
-    private final Map<Long, String> fileNamesByReadId = new ConcurrentHashMap<>();
+    private final AtomicLong nextOperationId = new AtomicLong();
+    private final AtomicLong clockSeconds = new AtomicLong();
+    private final Map<Long, Operation> operationsById = new ConcurrentHashMap<>();
 
     public MonitoredDisk(Disk disk) {
         this.disk = disk;
     }
 
-    long getNextReadId() {
-        return nextReadId.get();
+    long getNextOperationId() {
+        return nextOperationId.get();
     }
 
-    /** Returns the file of the oldest running read whose id is below {@code readIdLimit}. */
-    Optional<String> findRunningRead(long readIdLimit) {
-        return fileNamesByReadId.entrySet().stream()
-                .filter(read -> read.getKey() < readIdLimit)
+    /** Adds {@code interval} to the clock, and returns its new value in seconds. */
+    long advanceClock(Duration interval) {
+        return clockSeconds.addAndGet(interval.toSeconds());
+    }
+
+    /** Returns the oldest running operation that exceeds its timeout when the clock is at {@code nowSeconds}. */
+    Optional<Operation> findOverdueOperation(long nowSeconds) {
+        return operationsById.entrySet().stream()
+                .filter(entry -> entry.getValue().isOverdue(nowSeconds))
                 .min(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue);
     }
@@ -52,29 +67,48 @@ public final class MonitoredDisk implements Disk {
         try {
             return new MonitoredSource(name, opener.run());
         } finally {
-            fileNamesByReadId.remove(readId);
+            operationsById.remove(readId);
         }
     }
 
     private long registerRead(String name) {
-        long readId = nextReadId.getAndIncrement();
-        fileNamesByReadId.put(readId, name);
-        return readId;
+        return registerOperation("read", name, READ_TIMEOUT_SECONDS);
+    }
+
+    private long registerOperation(String type, String name, long timeoutSeconds) {
+        long operationId = nextOperationId.getAndIncrement();
+        operationsById.put(operationId, new Operation(type, name, clockSeconds.get(), timeoutSeconds));
+        return operationId;
+    }
+
+    private void runWrite(String type, String name, long byteCount, WriteAction action) throws IOException {
+        long operationId =
+                registerOperation(type, name, WRITE_TIMEOUT_SECONDS + byteCount / MIN_WRITE_BYTES_PER_SECOND);
+        try {
+            action.run();
+        } finally {
+            operationsById.remove(operationId);
+        }
     }
 
     @Override
     public WritableFile createFile(String name) throws IOException {
-        return disk.createFile(name);
+        long operationId = registerOperation("creation", name, WRITE_TIMEOUT_SECONDS);
+        try {
+            return new MonitoredFile(name, disk.createFile(name));
+        } finally {
+            operationsById.remove(operationId);
+        }
     }
 
     @Override
     public void renameFile(String source, String target) throws IOException {
-        disk.renameFile(source, target);
+        runWrite("rename", source, 0, () -> disk.renameFile(source, target));
     }
 
     @Override
     public void deleteFile(String name) throws IOException {
-        disk.deleteFile(name);
+        runWrite("deletion", name, 0, () -> disk.deleteFile(name));
     }
 
     @Override
@@ -84,7 +118,7 @@ public final class MonitoredDisk implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
-        disk.syncDirectory();
+        runWrite("sync", "the directory", 0, disk::syncDirectory);
     }
 
     @Override
@@ -95,6 +129,44 @@ public final class MonitoredDisk implements Disk {
     @Override
     public long getVolumeId() {
         return disk.getVolumeId();
+    }
+
+    record Operation(String type, String fileName, long startSeconds, long timeoutSeconds) {
+        boolean isOverdue(long nowSeconds) {
+            return nowSeconds - startSeconds > timeoutSeconds;
+        }
+    }
+
+    @FunctionalInterface
+    private interface WriteAction {
+        void run() throws IOException;
+    }
+
+    private final class MonitoredFile implements WritableFile {
+        private final String name;
+        private final WritableFile file;
+        private long byteCount;
+
+        MonitoredFile(String name, WritableFile file) {
+            this.name = name;
+            this.file = file;
+        }
+
+        @Override
+        public void appendBytes(ByteBuffer source) throws IOException {
+            byteCount += source.remaining();
+            runWrite("write", name, byteCount, () -> file.appendBytes(source));
+        }
+
+        @Override
+        public void syncContents() throws IOException {
+            runWrite("sync", name, byteCount, file::syncContents);
+        }
+
+        @Override
+        public void close() throws IOException {
+            runWrite("close", name, byteCount, file::close);
+        }
     }
 
     private final class MonitoredSource implements ByteSource {
@@ -112,7 +184,7 @@ public final class MonitoredDisk implements Disk {
             try {
                 source.readFully(position, destination);
             } finally {
-                fileNamesByReadId.remove(readId);
+                operationsById.remove(readId);
             }
         }
 
@@ -123,12 +195,12 @@ public final class MonitoredDisk implements Disk {
             AtomicLong readId = new AtomicLong(registerRead(name));
             try {
                 source.visitPieces(position, endPosition, unitSize, (piecePosition, piece) -> {
-                    fileNamesByReadId.remove(readId.get());
+                    operationsById.remove(readId.get());
                     visitor.visitPiece(piecePosition, piece);
                     readId.set(registerRead(name));
                 });
             } finally {
-                fileNamesByReadId.remove(readId.get());
+                operationsById.remove(readId.get());
             }
         }
 

@@ -26,8 +26,6 @@ import org.gngtree.cluster.runtime.Scheduler;
  * divides the rest. No class can therefore starve another, and each can use what the others leave. See journal/processor-shares.md.
  */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
-    private static final int DISK_THREAD_COUNT = 16;
-
     /** More threads than cores overlap reads of rows that are not cached. */
     private static final int EXTRA_QUERY_THREAD_COUNT = 7;
 
@@ -140,7 +138,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case EXPENSIVE_QUERY -> expensiveQueryPool.submitWork(work);
             case MERGE -> mergePool.submitWork(work);
             case DISK -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), diskPool);
-            case CATALOG, MANIFEST -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
+            case CATALOG, MANIFEST, UPLOAD -> CompletableFuture.supplyAsync(() -> Outcome.capture(work), catalogPool);
             case BACKGROUND -> submitAtLowPriority(backgroundPool, work);
             case SOURCE, SCRUB -> submitAtLowPriority(sourcePool, work);
         };

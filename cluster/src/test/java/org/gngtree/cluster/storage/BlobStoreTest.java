@@ -9,12 +9,18 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.gngtree.cluster.catalog.Blob;
 import org.gngtree.cluster.catalog.BuildKey;
 import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.runtime.Scheduler;
+import org.gngtree.cluster.runtime.Tasks;
 import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.cluster.system.SystemScheduler;
 import org.gngtree.core.data.ByteSource;
@@ -24,9 +30,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlobStoreTest {
     private static final byte[] CONTENTS = new FileHeader("shard", 2, "id").toBytes();
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private BlobStore store;
@@ -54,6 +64,18 @@ class BlobStoreTest {
     @AfterEach
     void closeScheduler() {
         scheduler.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BACKGROUND", "DISK"})
+    void hungReadsOfOneFileLeaveAThreadForOtherFiles(Scheduler.WorkClass workClass) {
+        checkReadDuringHungReads(workClass, 1);
+    }
+
+    @Test
+    @ExpectedToFail("K238: hung reads of two files block all background threads")
+    void hungReadsOfTwoFilesLeaveAThreadForOtherFiles() {
+        checkReadDuringHungReads(Scheduler.WorkClass.BACKGROUND, 2);
     }
 
     @Test
@@ -110,6 +132,34 @@ class BlobStoreTest {
                 .hasMessageContaining("damaged");
 
         assertThat(store.hasBlob(blob)).isTrue();
+    }
+
+    /** Each of {@code hungFileCount} files gets more reads than any pool has threads. */
+    private void checkReadDuringHungReads(Scheduler.WorkClass workClass, int hungFileCount) {
+        List<Blob> hungBlobs = IntStream.rangeClosed(1, hungFileCount)
+                .mapToObj(index -> store.storeBytes(new BuildKey(1, 1).getShardName(index), CONTENTS))
+                .toList();
+        CompletableFuture<Boolean> diskRecovery = new CompletableFuture<>();
+        List<Future<Boolean>> hungReads = new ArrayList<>();
+        try {
+            for (Blob hungBlob : hungBlobs) {
+                for (int index = 0; index < scheduler.getCoreCount() + 16; index++) {
+                    FutureTask<Boolean> read = new FutureTask<>(
+                            () -> store.readBlob(hungBlob.name(), workClass, _ -> diskRecovery.join()));
+                    hungReads.add(read);
+                    Thread thread = Thread.startVirtualThread(read);
+                    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+                        Thread.onSpinWait();
+                    }
+                }
+            }
+            assertThat(new Tasks(scheduler).forkTask(() -> store.checkBlob(blob, workClass)))
+                    .succeedsWithin(READ_TIMEOUT)
+                    .isEqualTo(true);
+        } finally {
+            diskRecovery.complete(true);
+        }
+        assertThat(hungReads).allSatisfy(read -> assertThat(read).succeedsWithin(READ_TIMEOUT));
     }
 
     private void checkHeader(FileHeader expected) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import org.gngtree.cluster.runtime.Disk;
 import org.gngtree.cluster.system.DirectoryDisk;
 import org.gngtree.core.data.ByteSource;
 import org.gngtree.core.data.CorruptDataException;
@@ -23,12 +26,44 @@ class MonitoredDiskTest {
         ByteBuffer destination = ByteBuffer.allocateDirect(1);
 
         try (ByteSource source = disk.openFile("file")) {
-            long readId = disk.getNextReadId();
+            long readId = disk.getNextOperationId();
             source.mapContents().readFully(1, destination);
-            assertThat(disk.getNextReadId()).isEqualTo(readId + 1);
+            assertThat(disk.getNextOperationId()).isEqualTo(readId + 1);
         }
 
         assertThat(destination.get(0)).isEqualTo((byte) 2);
+    }
+
+    /** A slow disk may need 60 s and 1 s per MiB for an fsync. */
+    @Test
+    void timeoutOfAnFsyncGrowsWithTheFileSize() throws IOException {
+        AtomicReference<MonitoredDisk> disk = new AtomicReference<>();
+        Disk.WritableFile slowFile = new Disk.WritableFile() {
+            @Override
+            public void appendBytes(ByteBuffer source) {
+                source.position(source.limit());
+            }
+
+            @Override
+            public void syncContents() throws IOException {
+                assertThat(disk.get().findOverdueOperation(64)).isEmpty();
+                assertThat(disk.get().findOverdueOperation(65)).isPresent();
+                throw new IOException("Input/output error");
+            }
+
+            @Override
+            public void close() {}
+        };
+        disk.set(new MonitoredDisk((Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, _, _) -> slowFile)));
+
+        try (Disk.WritableFile file = disk.get().createFile("file")) {
+            file.appendBytes(ByteBuffer.allocate(1 << 20));
+            file.appendBytes(ByteBuffer.allocate(3 << 20));
+            assertThatThrownBy(file::syncContents).hasMessage("Input/output error");
+        }
+
+        assertThat(disk.get().findOverdueOperation(Long.MAX_VALUE)).isEmpty();
     }
 
     @Test
@@ -40,12 +75,13 @@ class MonitoredDiskTest {
                     0,
                     8,
                     1,
-                    (_, _) -> assertThat(disk.findRunningRead(Long.MAX_VALUE)).isEmpty());
+                    (_, _) -> assertThat(disk.findOverdueOperation(Long.MAX_VALUE))
+                            .isEmpty());
             assertThatThrownBy(() -> source.visitPieces(0, 9, 1, (_, _) -> {}))
                     .isInstanceOf(CorruptDataException.class);
             assertThatThrownBy(() -> source.readFully(0, ByteBuffer.allocate(9)))
                     .isInstanceOf(CorruptDataException.class);
-            assertThat(disk.findRunningRead(Long.MAX_VALUE)).isEmpty();
+            assertThat(disk.findOverdueOperation(Long.MAX_VALUE)).isEmpty();
         }
     }
 }

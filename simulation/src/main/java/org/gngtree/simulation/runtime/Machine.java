@@ -110,7 +110,7 @@ public final class Machine {
             case QUERY, EXPENSIVE_QUERY, MANIFEST, MERGE ->
                 random.drawDelay(hardware.workNanos() / 10 * searchSlowdown);
             case BACKGROUND, SOURCE, SCRUB -> random.drawDelay(hardware.workNanos() * backgroundSlowdown);
-            case DISK -> random.drawDelay(hardware.diskNanos() * diskSlowdown);
+            case DISK, UPLOAD -> random.drawDelay(hardware.diskNanos() * diskSlowdown);
             // Like the application of commands, the coding of the simulation's small catalogs takes no time.
             case CATALOG -> 0;
         };

@@ -1,0 +1,17 @@
+# K236: one hung fsync stopped all repair on its worker
+
+**Found by** an independent model tester (core).
+
+**Symptom.** The fsync of one fetched chunk hung, while the rest of that disk worked. The file was still under-replicated after 100 s, and the worker fetched no other replica.
+It stayed `alive` and logged nothing. Release 0.3.0 does the same.
+
+**Cause.** [K200's monitor](K200-one-file-hangs.md) recorded only reads, and a repair pass waits for all of its fetches.
+
+**Fix.** `MonitoredDisk` also records the creation, writes, fsync and close of a new file, renames, deletions and directory syncs. While one is overdue, the worker counts as down.
+
+To spare a slow disk, their timeout is 60 s, twice that of a read, plus 1 s per MiB of the new file for a write, fsync or close. Its clock advances only between probes,
+so at least twelve later probes, each with its own fsync, finish before an operation is overdue.
+
+**Cost.** As for K200, one hung call takes its whole worker out until it returns. So does a deletion that takes over 60 s. A hung fsync of a 1 GiB file is noticed only after 18 minutes.
+
+**Tests.** `FailedDiskTest.replacesAReplicaIfOneWriteOfItsRepairHangs` fails without the fix. `MonitoredDiskTest.timeoutOfAnFsyncGrowsWithTheFileSize` guards against false alarms.
