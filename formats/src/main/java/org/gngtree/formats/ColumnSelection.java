@@ -105,6 +105,15 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
                 indexes[position] =
                         findColumn(location, names, options.vectorColumns().get(position));
             }
+            for (String name : options.ignoredColumns()) {
+                int ignoredIndex = indexOfName(names, name);
+                if (Arrays.stream(indexes).anyMatch(index -> index == ignoredIndex)) {
+                    throw new InvalidVectorFileException(
+                            location,
+                            "column '" + names.get(ignoredIndex)
+                                    + "' is in both --vector-column and --ignore-column; remove it from one");
+                }
+            }
             return createSelection(names, indexes, labelIndex, /* isAllScalars= */ false);
         }
         BitSet remaining = new BitSet();

@@ -63,6 +63,15 @@ class ColumnOrderTest {
     }
 
     @Test
+    void columnCannotBeBothSelectedAndIgnored() throws IOException {
+        ReadOptions options = new ReadOptions(List.of("x", "y"), List.of("Y"), null, null, null);
+
+        assertThatThrownBy(() -> readValues("a.csv", "x,y\n1,2\n", options))
+                .hasMessageContainingAll("'y'", "--vector-column", "--ignore-column");
+        assertThat(readValues("a.csv", "x,y,Y\n1,2,3\n", options)).containsExactly(1, 2);
+    }
+
+    @Test
     void renamedColumnsThatResembleOtherAxesMustBeListed() throws IOException {
         assertThatThrownBy(() -> readValues("a.csv", "y_mm,X (mm)\n2,1\n", OPTIONS))
                 .hasMessageContaining("--vector-column");

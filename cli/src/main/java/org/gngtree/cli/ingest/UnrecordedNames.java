@@ -1,6 +1,7 @@
 package org.gngtree.cli.ingest;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.storage.InputFile;
 import org.gngtree.formats.storage.InputLocations;
+import org.gngtree.formats.storage.SourceException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,7 +223,8 @@ final class UnrecordedNames {
                     .filter(isDecisive)
                     .filter(header -> startsWithChunk(header, firstFile.chunks().getFirst()))
                     .findFirst();
-        } catch (IOException | PatternSyntaxException _) {
+        } catch (IOException | PatternSyntaxException failure) {
+            rethrowTransientFailure(failure);
             // Users may delete or convert a file after its import. A name that does not exist is taken for a pattern.
             return Optional.empty();
         }
@@ -237,7 +240,8 @@ final class UnrecordedNames {
                 .flatMap(options -> {
                     try {
                         return Stream.of(VectorFile.readHeader(input, options));
-                    } catch (IOException _) {
+                    } catch (IOException failure) {
+                        rethrowTransientFailure(failure);
                         return Stream.empty();
                     }
                 })
@@ -251,8 +255,16 @@ final class UnrecordedNames {
                     header.input(), header.options(), header.dimension(), chunk.rowCount(), header.columnNames());
             RowRange rows = StoredRows.readRows(file, 0, chunk.rowCount());
             return KnownFiles.matchesChunk(chunk, rows.sumRows(0, chunk.rowCount()), List.of());
-        } catch (IOException _) {
+        } catch (IOException failure) {
+            rethrowTransientFailure(failure);
             return false;
+        }
+    }
+
+    /** An outage must not count as a deleted file. The subclasses of {@link SourceException} are permanent failures. */
+    private static void rethrowTransientFailure(Exception failure) {
+        if (failure.getClass() == SourceException.class) {
+            throw new UncheckedIOException((SourceException) failure);
         }
     }
 }

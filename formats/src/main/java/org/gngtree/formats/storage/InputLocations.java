@@ -49,6 +49,10 @@ public final class InputLocations {
     public List<InputFile> expandLocations(List<String> locations) throws IOException {
         List<InputFile> files = new ArrayList<>();
         for (String location : locations) {
+            if (location.isEmpty()) {
+                throw new IOException(
+                        "an input path is empty, as from an unset shell variable; pass '.' for the working directory");
+            }
             FileTree tree =
                     isS3Location(location) ? new S3FileTree(createClient(location, s3Access)) : new LocalFileTree();
             List<InputFile> matches = expandLocation(tree, location);
@@ -107,7 +111,7 @@ public final class InputLocations {
         if (tree.isFile(location)) {
             return List.of(tree.describeFile(location));
         }
-        String directory = location.isEmpty() || location.endsWith("/") ? location : location + "/";
+        String directory = location.endsWith("/") ? location : location + "/";
         if (tree.isDirectory(directory)) {
             Selection selection = new Selection();
             tree.listFiles(directory, "", Integer.MAX_VALUE).forEach(path -> addDirectoryEntry(selection, path));

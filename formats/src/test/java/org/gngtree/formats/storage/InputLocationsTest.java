@@ -53,6 +53,14 @@ class InputLocationsTest {
     }
 
     @Test
+    void emptyPathIsRefused() {
+        InputLocations locations = new InputLocations(null, VectorFormat::isVectorFile, messages::add);
+
+        assertThatThrownBy(() -> locations.expandLocations(List.of(directory + "/in", "")))
+                .hasMessageContaining("path is empty");
+    }
+
+    @Test
     void fileBehindALinkIsSelectedOnce() throws IOException {
         Files.createSymbolicLink(directory.resolve("in/current"), Path.of("day=1"));
 
