@@ -8,6 +8,9 @@
 
 **Fix.** If the text starts with a mark, `ByteOrderMarkFilter` removes one at the start of any line, which also covers `cat a.csv b.csv`. Other text is unchanged.
 
+**Regression,** found by an independent model tester (imports). Before a coordinate, the mark had refused the numeric or commented header of a later part, which then became a row or was skipped.
+If the first column is a coordinate, the mark now stays and refuses the file, as in 0.3.0: `RareFormsTest.headerAfterALaterByteOrderMarkIsRefused`.
+
 **Cost.** In such a file, a label in the first column needs quotes to start with U+FEFF.
 
 **Test.** `RareFormsTest.byteOrderMarksOfAppendedGzipMembersAreNoPartOfLabels`.

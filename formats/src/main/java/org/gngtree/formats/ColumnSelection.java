@@ -2,6 +2,7 @@ package org.gngtree.formats;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -56,17 +57,37 @@ record ColumnSelection(int[] vectorIndexes, List<String> vectorNames, int labelI
         return createSelection(names, indexes, selection.labelIndex, selection.isAllScalars);
     }
 
-    /** Returns whether common names move by different offsets. One offset is a sliding window, as in t2,t3 after t1,t2. */
+    /**
+     * Returns whether common names move by different offsets. One offset is a sliding window, as in t2,t3 after t1,t2. A
+     * window of numbered names may have fixed columns beside it.
+     */
     private static boolean reordersAxes(List<String> names, List<String> axisNames) {
-        return Set.copyOf(axisNames).size() == axisNames.size()
-                && Set.copyOf(names).size() == names.size()
-                && names.size() == axisNames.size()
-                && IntStream.range(0, names.size())
-                                .filter(index -> indexOfName(axisNames, names.get(index)) >= 0)
-                                .map(index -> indexOfName(axisNames, names.get(index)) - index)
-                                .distinct()
-                                .count()
-                        > 1;
+        if (Set.copyOf(axisNames).size() != axisNames.size()
+                || Set.copyOf(names).size() != names.size()
+                || names.size() != axisNames.size()) {
+            return false;
+        }
+        Set<Integer> offsets = new HashSet<>();
+        boolean movesOnlyNumberedNames = true;
+        int previousAxisIndex = -1;
+        for (int index = 0; index < names.size(); index++) {
+            int axisIndex = indexOfName(axisNames, names.get(index));
+            if (axisIndex < 0 || indexOfName(names, axisNames.get(axisIndex)) != index) {
+                continue;
+            }
+            if (axisIndex < previousAxisIndex) {
+                return true;
+            }
+            previousAxisIndex = axisIndex;
+            offsets.add(axisIndex - index);
+            if (axisIndex != index && names.get(index).chars().noneMatch(Character::isDigit)) {
+                movesOnlyNumberedNames = false;
+            }
+        }
+        if (movesOnlyNumberedNames) {
+            offsets.remove(0);
+        }
+        return offsets.size() > 1;
     }
 
     /** Returns the columns that could be meant instead, if the vector is by default the only list. */

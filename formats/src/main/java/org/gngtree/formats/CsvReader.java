@@ -45,8 +45,15 @@ final class CsvReader extends RecordReader {
         truncationCheck = new TruncationCheck(location, layout);
         emptyColumnCheck = new EmptyColumnCheck(location, layout);
         repeatedHeaderCheck = new RepeatedHeaderCheck(location, layout, sample);
-        records =
-                new CsvRecords(truncationCheck.observeStream(TextInput.openStream(input)), layout.separator(), options);
+        // A byte order mark before a coordinate must refuse the file: that line can be the numeric header of a part.
+        boolean hasMargin =
+                !layout.hasHeader() && layout.columnNames().getFirst().isEmpty();
+        boolean omitsLaterMarks = !vectorColumns.get(0) && !hasMargin;
+        records = new CsvRecords(
+                truncationCheck.observeStream(TextInput.openStream(input)),
+                layout.separator(),
+                options,
+                omitsLaterMarks);
         skippedLineCheck = new SkippedLineCheck(location, layout, sample, records);
     }
 

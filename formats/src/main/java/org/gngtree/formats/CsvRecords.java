@@ -40,9 +40,13 @@ final class CsvRecords implements Closeable {
     private long lineNumber;
 
     CsvRecords(InputStream input, char separator, ReadOptions options) throws IOException {
+        this(input, separator, options, /* omitsLaterMarks= */ true);
+    }
+
+    CsvRecords(InputStream input, char separator, ReadOptions options, boolean omitsLaterMarks) throws IOException {
         Reader text;
         try {
-            text = TextInput.openReader(input, MALFORMED_MARK);
+            text = TextInput.openReader(input, MALFORMED_MARK, omitsLaterMarks);
         } catch (IOException exception) {
             input.close();
             throw exception;

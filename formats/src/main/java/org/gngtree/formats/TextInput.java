@@ -47,8 +47,12 @@ final class TextInput {
         }
     }
 
-    /** Decodes UTF-8 or the encoding of a byte order mark. {@code replacement} stands for each malformed sequence. */
-    static Reader openReader(InputStream input, char replacement) throws IOException {
+    /**
+     * Decodes UTF-8 or the encoding of a byte order mark. {@code replacement} stands for each malformed sequence.
+     *
+     * @param omitsLaterMarks whether to remove the repetitions of that mark at the start of a line
+     */
+    static Reader openReader(InputStream input, char replacement, boolean omitsLaterMarks) throws IOException {
         BOMInputStream stream = BOMInputStream.builder()
                 .setInputStream(input)
                 .setByteOrderMarks(
@@ -64,7 +68,7 @@ final class TextInput {
                         .newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .replaceWith(String.valueOf(replacement)));
-        return stream.hasBOM() ? new ByteOrderMarkFilter(text) : text;
+        return omitsLaterMarks && stream.hasBOM() ? new ByteOrderMarkFilter(text) : text;
     }
 
     /** Spark and Hadoop write a file for an empty partition too. Any other empty file suggests a failed export. */

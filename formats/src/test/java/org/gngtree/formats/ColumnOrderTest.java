@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A named column stays on its axis across the files of one import and across imports. */
 class ColumnOrderTest {
@@ -60,6 +63,25 @@ class ColumnOrderTest {
         }
         assertThat(readValues("a.csv", text, selectColumns("y", "z", "w").withColumnOrder(axisNames)))
                 .containsExactly(2, 3, 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"area,t1,t2|area,t2,t3", "V1,V2,V3|V1,V3,V4", "Co,Ni,gas|Co,Ni,CO"})
+    void listedColumnsMayReplaceAxesBesideFixedOnes(String axisNames, String header) throws IOException {
+        ReadOptions options = selectColumns(header.split(",", -1)).withColumnOrder(List.of(axisNames.split(",", -1)));
+
+        assertThat(readValues("a.csv", header + "\n1,2,3\n", options)).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    @ExpectedToFail("K249: swapped columns beside a new name resemble a sliding window")
+    void listedColumnsDoNotSwapARenamedAxis() {
+        ReadOptions options = selectColumns("height", "width_mm").withColumnOrder(List.of("width", "height"));
+
+        assertThatThrownBy(() -> readValues("a.csv", "height,width_mm\n2,1\n", options))
+                .hasMessageContaining("order");
     }
 
     @Test

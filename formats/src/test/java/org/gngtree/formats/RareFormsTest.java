@@ -78,6 +78,18 @@ class RareFormsTest {
         assertThat(readLabels(file, "name")).containsExactly("a", "b", "c", "\ufeffd");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"410,400", "400.1,410.1", "\"410\",\"400\"", "# y,x"})
+    void headerAfterALaterByteOrderMarkIsRefused(String header) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("a.csv"), "\ufeff400,410\n1.5,2.5\n\ufeff" + header + "\n4.5,3.5\n");
+        ReadOptions options = new ReadOptions(List.of(), List.of(), null, true, null);
+
+        assertThatThrownBy(() -> SampleRows.readValues(file, options))
+                .isInstanceOf(InvalidVectorFileException.class)
+                .hasMessageContaining("row 1 ");
+    }
+
     @Test
     void csvLabelKeepsInnerNoBreakSpace() throws IOException {
         Path file = Files.writeString(directory.resolve("a.csv"), "name,x\n\u00a0 a\u00a0b\u00a0,0.5\n\u00a0,1.5\n");
