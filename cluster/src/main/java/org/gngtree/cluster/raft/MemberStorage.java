@@ -78,8 +78,15 @@ final class MemberStorage {
         // An earlier repair must keep its backup.
         boolean lacksFlushedEntry = !Files.exists(layout.getDamageMarkerFile())
                 && flushedIndex > scan.getPosition().index();
+        if (allowLoss) {
+            checkNoOverlap(options, readOverlappingNames(layout));
+        }
         if (scan.damaged() || lacksFlushedEntry) {
-            if (!allowLoss && voters.size() <= 1 && options.members().size() == 1) {
+            boolean isSoleMember = voters.size() <= 1 && options.members().size() == 1;
+            if (allowLoss || isSoleMember) {
+                checkNoOverlap(options, scan.overlappingNames());
+            }
+            if (!allowLoss && isSoleMember) {
                 throw new CorruptDataException(
                         "the Raft log in %s is damaged after position (%s) and the group has no other member; restore the directory, or force a recovery to drop the damaged entries"
                                 .formatted(options.directory(), scan.getPosition()));
@@ -89,7 +96,7 @@ final class MemberStorage {
                     options.directory(),
                     scan.getPosition());
             copyToBackup(layout);
-            DurableFiles.writeFile(layout.getDamageMarkerFile(), new byte[0]);
+            writeDamageMarker(layout, scan.overlappingNames());
         }
         Integrity integrity = readIntegrity(layout, scan.getPosition());
         long term = readTerm(layout, scan.getPosition().term());
@@ -103,7 +110,7 @@ final class MemberStorage {
                         listNames(scan.getConfiguration().getOldPeersList()),
                         integrity,
                         appliedRanges,
-                        readWitnesses(layout),
+                        readLines(layout.getWitnessFile()),
                         Set.of(),
                         false));
         if (!Files.exists(layout.getEpochFile())) {
@@ -140,7 +147,7 @@ final class MemberStorage {
     }
 
     void markDamaged() throws IOException {
-        DurableFiles.writeFile(layout.getDamageMarkerFile(), new byte[0]);
+        writeDamageMarker(layout, List.of());
     }
 
     void markBootstrap() throws IOException {
@@ -175,7 +182,7 @@ final class MemberStorage {
         DurableFiles.renameFile(layout.groupDirectory(), layout.getBackupDirectory());
         DurableFiles.createDirectories(layout.getLogDirectory());
         DurableFiles.createDirectories(layout.getSnapshotDirectory());
-        retainFiles(new StorageScan(null, List.of(), false));
+        retainFiles(new StorageScan(null, List.of(), false, List.of()));
         state = new MemberState(
                 state.term(),
                 LogPosition.EMPTY,
@@ -255,6 +262,28 @@ final class MemberStorage {
         DurableFiles.writeFile(layout.getTermFile(), content.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** A segment is closed or truncated by a rename, so no crash leaves two segments with the same first index. */
+    private static void checkNoOverlap(RatisOptions options, List<String> overlappingNames) throws IOException {
+        if (!overlappingNames.isEmpty()) {
+            throw new CorruptDataException(
+                    "the Raft log in %s mixes two copies: the segments %s have the same first index; erase the data directory and restore it again. If the backup itself has both files, omit each log_inprogress_N for which it has a log_N-M, which selects the newer copy"
+                            .formatted(options.directory(), overlappingNames));
+        }
+    }
+
+    /** The marker keeps {@code overlappingNames} after the repair has deleted the files, until the member catches up. */
+    private static void writeDamageMarker(StorageLayout layout, List<String> overlappingNames) throws IOException {
+        List<String> names = overlappingNames.isEmpty() ? readOverlappingNames(layout) : overlappingNames;
+        DurableFiles.writeFile(
+                layout.getDamageMarkerFile(), String.join("\n", names).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static List<String> readOverlappingNames(StorageLayout layout) throws IOException {
+        return readLines(layout.getDamageMarkerFile()).stream()
+                .filter(line -> line.startsWith("log_"))
+                .toList();
+    }
+
     private static Integrity readIntegrity(StorageLayout layout, LogPosition position) throws IOException {
         if (!position.equals(LogPosition.EMPTY)) {
             Files.deleteIfExists(layout.getBootstrapMarkerFile());
@@ -269,10 +298,9 @@ final class MemberStorage {
         return hasPermit ? Integrity.VERIFIED : Integrity.UNVERIFIED;
     }
 
-    private static List<String> readWitnesses(StorageLayout layout) throws IOException {
+    private static List<String> readLines(Path file) throws IOException {
         // Files.readAllLines would throw on a damaged file, and thus prevent a forced recovery.
-        byte[] bytes =
-                Files.exists(layout.getWitnessFile()) ? Files.readAllBytes(layout.getWitnessFile()) : new byte[0];
+        byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
         return new String(bytes, StandardCharsets.UTF_8).lines().toList();
     }
 
