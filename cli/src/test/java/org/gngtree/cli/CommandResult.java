@@ -6,11 +6,15 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.gngtree.api.ApiJson;
 import tools.jackson.databind.JsonNode;
 
 /** The exit status and the output of one command. */
 public record CommandResult(int exitStatus, String out, String err) {
+    /** Whether a command prints these lines before its error depends on its speed. */
+    private static final Pattern PROGRESS_LINES =
+            Pattern.compile("\\A(.* \\[[#.]+].* remaining, \\d+ (rows|chunks)\n)+");
 
     /** Runs a command in this JVM. Arguments are converted with {@code toString}. */
     static CommandResult runInProcess(Object... arguments) {
@@ -28,10 +32,10 @@ public record CommandResult(int exitStatus, String out, String err) {
         return this;
     }
 
-    /** Asserts that the command failed, with one line on standard error. */
+    /** Asserts that the command failed, with one line on standard error after any {@link #PROGRESS_LINES}. */
     void assertFailure(String... expectedParts) {
         assertThat(exitStatus).as(out).isNotZero();
-        assertThat(err)
+        assertThat(PROGRESS_LINES.matcher(err).replaceFirst(""))
                 .hasLineCount(1)
                 .startsWith("gngtree: ")
                 .doesNotContain("Exception")
