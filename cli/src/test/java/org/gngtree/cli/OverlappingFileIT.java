@@ -104,6 +104,34 @@ class OverlappingFileIT extends ImportFixture {
     }
 
     @Test
+    void sparseSignalsThatStartWithManyZerosAreAppended() throws IOException {
+        Random random = new Random(1);
+        for (int day = 1; day <= 2; day++) {
+            StringBuilder rows = new StringBuilder();
+            for (int row = 0; row < 8640; row++) {
+                boolean hasSignal = row / 3000 == day && row % 3000 < 700;
+                rows.append(row + ".5," + (hasSignal ? random.nextFloat() : 0f) + "\n");
+            }
+            writeFile(day + ".csv", rows.toString());
+        }
+
+        assertRowCount(importNewFiles(), 2 * 8640);
+    }
+
+    @Test
+    void editedCopyWithAPiecewiseConstantAxisIsRefused() throws IOException {
+        for (int version = 1; version <= 2; version++) {
+            StringBuilder rows = new StringBuilder();
+            for (int row = 0; row < 5000; row++) {
+                rows.append(row + ".5," + (row % 10 == 5 ? row * version : row) + ".25," + row / 2000 + ".5\n");
+            }
+            writeFile(version + ".csv", rows.toString());
+        }
+
+        importNewFiles().assertFailure("another version");
+    }
+
+    @Test
     void denseCopyWithEveryTenthRowEditedIsRefused() throws IOException {
         for (int version = 1; version <= 2; version++) {
             StringBuilder rows = new StringBuilder();
