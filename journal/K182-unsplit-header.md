@@ -14,12 +14,12 @@ of the dataset's first file, or of the dataset. Beside an uncommented header, on
 
 **Cost.** An import of files with a title and no header reads the start of the dataset's first file. `# Oslo to Bergen` after `# Bergen to Oslo` needs `--header=false`.
 
-**What remains.** The words are not recorded: `# a b c` above two columns is also a title above a headerless file, and does not say where a name ends. So, as in
+**What remains.** The words are recorded as [aliases](K97-units-replace-header.md), but not by earlier releases. For their datasets, as in
 [K124](K124-unrecorded-names.md), nothing holds the order once the first file is gone, and queries are compared only with recorded names. With `--header=true`, the first row below such a line is
 taken for a header of numbers, as `400 500` must be below a title. These are listed with [K7](K7-ambiguous-text.md).
 
 **Tests.** `TitleOrderTest` and `RepeatedImportIT.headerWithoutOneNamePerColumnIsComparedWithThatOfTheFirstFile`.
-`reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted` and `headerOptionKeepsTheFirstRow` are expected to fail.
+`headerOptionKeepsTheFirstRow` is expected to fail.
 
 ## Metadata comments with swapped values
 

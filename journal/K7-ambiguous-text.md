@@ -28,4 +28,4 @@ unchanged, so old logs replay alike.
 
 **Tests.** `TextRowsTest.refusesTextWithTheCause`, `IdentifierCheckTest.refusesIdentifierInText` and
 `ColumnOrderTest.renamedColumnsThatResembleOtherAxesMustBeListed`. `readsDecimalCommasWithoutEvidence` and `refusesRepeatingKeyWithUnknownName` are
-expected to fail.
+expected to fail, and so are `omitsUnnamedIndexOfASpaceSeparatedSeries` and `readsAllIntegersAfterAnEmptyLabel` in `OrdinaryTextTest`.

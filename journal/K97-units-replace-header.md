@@ -19,7 +19,7 @@ until `--vector-column` names the columns. Comments, space-separated lines and t
 [K124](K124-unrecorded-names.md) limits that.
 
 **What remains.** In the first file of a dataset, a comment below a commented header, or a line below a space-separated one, can replace it if it has one word per column and no units.
-Its rows are right. A later file with another column order is refused while the first file is at hand, and otherwise read by position, as queries are.
+Its rows are right. A later file, query file or data frame with the same words in another order is refused. It is read by position if its names only resemble them, or once the first file is removed from the dataset.
 
 | Attempt | Result |
 |---|---|
@@ -27,10 +27,10 @@ Its rows are right. A later file with another column order is refused while the 
 | Refuse two such lines, as in comma-separated text | Built. It refused `numpy.savetxt(header="Glass spectra\nheight width")`, which release 0.3.0 reads rightly |
 | Refuse them unless the first is capitalized like a sentence | Built. Of the [second corpus](import-compatibility.md#second-corpus), it refused 29 files with wrong names and 6 valid ones. It also refused `Steel Oslo` above `Fe% Ni%`, a case of [K117](K117-title-replaces-header.md) |
 | Compare the line that was not selected with that of the first file, as [K182](K182-unsplit-header.md) does for titles | Kept, for files without a label column. It also covers `Glass,Oslo` above `m,s`, and a heading below the header. An import of files with such a line, also one of units, reads the start of the first file |
+| Record both lines | Kept. An import sends the words of up to 16 such lines as `title_words`, and the catalog keeps those of the first file until it is removed, in an optional field of format 5. They are checked like the aliases of [K245](K245-later-column-names.md), and never reorder columns. A query file whose title permutes them needs `--query-column` |
 
-These two files differ only in the meaning of their words, so no rule on their form finds both headers. Recording both lines as alternative names would protect later files
-without deciding. That changes the names in the catalog, the API, the query files and the Python client, and was not built.
+These two files differ only in the meaning of their words, so no rule on their form finds both headers.
 
 **Tests.** In `TextRowsTest`: `findsTheHeaderAmongTitlesUnitsAndComments`, `namesOfTheDatasetIdentifyTheHeader` and `refusesTextWithTheCause`.
 `prefersSystematicNamesToFreeText` covers the preference, and `findsCommentedHeaderAboveAnotherComment` is expected to fail.
-`TitleOrderTest.refusesReorderedLineThatWasNotTakenForTheHeader` and `TitleOrderIT` cover the comparison.
+`TitleOrderTest.refusesReorderedLineThatWasNotTakenForTheHeader` and `TitleOrderIT` cover the comparison, and `ColumnAliasIT` the recorded lines.

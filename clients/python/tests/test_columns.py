@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 import gngtree
+from gngtree._columns import ColumnNames, check_aliases
 from gngtree._failover import FailoverCaller
 
 
@@ -37,6 +38,27 @@ def test_arrow_table_with_permuted_columns_is_refused(new_dataset, convert):
 
     with pytest.raises(gngtree.ApiError, match="axis 0 is 'z' in the import, but 'x'"):
         new_dataset.import_rows(convert(create_frame(["z", "y", "x"])))
+
+
+@pytest.mark.parametrize("names", [["width", "height", "depth"], [400, 500, 600]])
+def test_query_that_permutes_the_names_of_a_later_import_is_refused(client, new_dataset, names):
+    new_dataset.import_rows(create_frame(["0", "1", "2"], (3.5, 2.5, 1.5)))
+    frame = create_frame(names)
+    new_dataset.import_rows(frame)
+    client.wait_for_build(new_dataset.submit_build().id)
+
+    assert new_dataset.search(frame, 1).ids.tolist() == [[1]]
+    with pytest.raises(ValueError, match="in another order"):
+        new_dataset.search(frame.iloc[:, ::-1], 1)
+
+
+def test_names_are_compared_with_the_words_of_a_title():
+    aliases = [("height", "mm", "pc1"), ("y", "x")]
+
+    for names in (("height_mm", "PC 1"), ("x", "y"), ("mm", "kg")):
+        check_aliases("rows", ColumnNames(names), ("x", "y"), aliases)
+    with pytest.raises(ValueError, match="in another order"):
+        check_aliases("rows", ColumnNames(("PC 1", "height_mm")), ("x", "y"), aliases)
 
 
 def test_partly_shared_names_are_refused_and_other_names_are_read_by_position(new_dataset):

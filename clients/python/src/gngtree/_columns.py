@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 _WORD = re.compile(r"[^\W\d_][^\W_]*")
+_TITLE_WORD = re.compile(rf"({_WORD.pattern})(?:[ _](\d+))?")
 _WORD_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=[^\W\d_])")
 _NUMBER_SEPARATOR = re.compile(r"(?<=[^\W\d_])[\W_]+(?=\d)")
 _NUMBER = re.compile(r"[0-9]+(?:[.,][0-9]+)?")
@@ -127,6 +128,23 @@ def find_axis_order(name: str, names: ColumnNames, axis_names: Sequence[str]) ->
         f"the columns of {name}, {list(names.texts)}, {relation} the axes of the dataset,"
         f" {list(axis_names)}; rename them, or pass an array to read the columns by position"
     )
+
+
+def check_aliases(name: str, names: ColumnNames, axis_names: Sequence[str], aliases: Sequence[Sequence[str]]) -> None:
+    """Raises ValueError if the columns of `name` permute one of `aliases`, none of which overrides `axis_names`."""
+    axis_words = [sorted(words) for words in _list_alias_notations(axis_names)]
+    alias_keys = [[text.strip().lower() for text in alias] for alias in aliases]
+    for words in _list_alias_notations(names.texts):
+        if words not in alias_keys and sorted(words) not in axis_words and sorted(words) in map(sorted, alias_keys):
+            raise ValueError(
+                f"an earlier import has the columns of {name}, {list(names.texts)}, in another order;"
+                " reorder them, or pass an array to read the columns by position"
+            )
+
+
+def _list_alias_notations(names: Sequence[str]) -> list[list[str]]:
+    keys = [text.strip().lower() for text in names]
+    return [keys, [word + number for word, number in _TITLE_WORD.findall(",".join(keys))]]
 
 
 def _extends_first_level(keys: list[str], axis_keys: list[str]) -> bool:

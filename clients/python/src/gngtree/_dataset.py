@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import check_array, round_to_float32
-from ._columns import ColumnNames, find_axis_order, find_renamed_indexes, get_column_names
+from ._columns import ColumnNames, check_aliases, find_axis_order, find_renamed_indexes, get_column_names
 from ._errors import NotFoundError
 from ._failover import FailoverCaller
 from ._generations import KnownGenerations
@@ -89,7 +89,7 @@ class Dataset:
         axis_names: tuple[str, ...] = ()
         if column_names.texts:
             with suppress(NotFoundError):
-                axis_names = self.get_status().column_names
+                axis_names = self._fetch_axis_names("rows", column_names)
                 axis_order = find_axis_order("rows", column_names, axis_names)
         if axis_order is not None and (column_names.renamed_indexes or find_renamed_indexes(axis_names)):
             raise ValueError(f"the fields of rows, {list(column_names.texts)}, are not in the dataset's order")
@@ -226,8 +226,16 @@ class Dataset:
             raise ValueError(f"the columns of rows, {list(column_names.texts)}, are not in the dataset's order")
         return None if axis_names else last_file_id
 
+    def _fetch_axis_names(self, name: str, column_names: ColumnNames) -> tuple[str, ...]:
+        """Returns the names of the axes. Raises ValueError if `column_names` permute one of their aliases."""
+        status = self.get_status()
+        check_aliases(name, column_names, status.column_names, status.column_aliases)
+        return status.column_names
+
     def _fetch_axis_order(self, name: str, column_names: ColumnNames) -> list[int] | None:
-        return find_axis_order(name, column_names, self.get_status().column_names) if column_names.texts else None
+        if not column_names.texts:
+            return None
+        return find_axis_order(name, column_names, self._fetch_axis_names(name, column_names))
 
     def _convert_coordinates(self, name: str, values: ArrayLike, *allowed_axis_counts: int) -> NDArray[np.float32]:
         """Returns the coordinates of queries in the order of the dataset's axes."""

@@ -21,6 +21,7 @@ class DatasetStatus:
     """A dataset. `row_count` includes rows that are not indexed yet, and the last of `versions` answers by default.
 
     `generation` is greater than that of any deleted dataset that had the same name and any rows.
+    `column_aliases` holds the other column names of later imports, and the words of the first file's titles.
     """
 
     name: str
@@ -31,6 +32,7 @@ class DatasetStatus:
     generation: int
     column_names: tuple[str, ...]
     normalized: bool
+    column_aliases: tuple[tuple[str, ...], ...] = ()
 
 
 @dataclass(frozen=True)
@@ -86,7 +88,8 @@ def parse_build(reply: JsonObject) -> Build:
 
 def parse_dataset_status(reply: JsonObject) -> DatasetStatus:
     versions = tuple(Version(**_select_fields(Version, version)) for version in reply["versions"])
-    tuples = {"versions": versions, "column_names": tuple(reply["column_names"])}
+    aliases = tuple(tuple(alias) for alias in reply.get("column_aliases", ()))
+    tuples = {"versions": versions, "column_names": tuple(reply["column_names"]), "column_aliases": aliases}
     return DatasetStatus(**_select_fields(DatasetStatus, reply | tuples))
 
 

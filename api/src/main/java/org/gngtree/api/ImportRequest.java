@@ -1,6 +1,7 @@
 package org.gngtree.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param readerVersion identifies how the client turns files into rows. An open import with another value is aborted if
  *     it has the same key or one of the fingerprints. A client that sends one must acknowledge its commits and
  *     check {@link ImportSession#unacknowledgedImports}.
+ * @param titleWords the words of each line above the rows of the first file that can be its header, except for that of
+ *     {@code columnNames}. If the dataset has no rows, they become {@link DatasetStatus#columnAliases} until that file is removed.
  */
 public record ImportRequest(
         int dimension,
@@ -29,7 +32,12 @@ public record ImportRequest(
         @Nullable List<String> columnNames,
         @Nullable Boolean normalized,
         @Nullable Boolean resumable,
-        @Nullable Integer readerVersion) {
+        @Nullable Integer readerVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<String>> titleWords) {
+    public static final int MAX_TITLE_COUNT = 16;
+    /** The upper limit of the characters in the words of a title, joined by spaces. */
+    public static final int MAX_TITLE_LENGTH = 16_384;
+
     public static final int MAX_FILE_COUNT = 10_000;
     /** The upper limit of the JSON form of this request and of a {@link LoadRequest}, which has each path twice. */
     public static final int MAX_JSON_BYTES = 32 << 20;
@@ -73,6 +81,7 @@ public record ImportRequest(
                 columnNames,
                 normalized,
                 resumable,
+                null,
                 null);
     }
 
@@ -86,7 +95,8 @@ public record ImportRequest(
                 newColumnNames,
                 isNormalized,
                 resumable,
-                readerVersion);
+                readerVersion,
+                titleWords);
     }
 
     public ImportRequest withResumable(boolean isResumable) {
@@ -99,7 +109,8 @@ public record ImportRequest(
                 columnNames,
                 normalized,
                 isResumable,
-                readerVersion);
+                readerVersion,
+                titleWords);
     }
 
     public ImportRequest withReaderVersion(int newReaderVersion) {
@@ -112,6 +123,27 @@ public record ImportRequest(
                 columnNames,
                 normalized,
                 resumable,
-                newReaderVersion);
+                newReaderVersion,
+                titleWords);
+    }
+
+    /** Omits the {@code titles} that exceed {@link #MAX_TITLE_LENGTH}, and all but the last {@link #MAX_TITLE_COUNT}. */
+    public ImportRequest withTitleWords(List<List<String>> titles) {
+        List<List<String>> validTitles = titles.stream()
+                .filter(words -> String.join(" ", words).length() <= MAX_TITLE_LENGTH)
+                .toList();
+        return new ImportRequest(
+                dimension,
+                expectedRowCount,
+                labelled,
+                fingerprints,
+                allowDuplicates,
+                columnNames,
+                normalized,
+                resumable,
+                readerVersion,
+                validTitles.isEmpty()
+                        ? null
+                        : validTitles.subList(Math.max(0, validTitles.size() - MAX_TITLE_COUNT), validTitles.size()));
     }
 }

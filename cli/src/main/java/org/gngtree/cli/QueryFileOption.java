@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.gngtree.cli.query.QueryFile;
+import org.gngtree.formats.AxisNames;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.VectorFormat;
 import org.gngtree.formats.storage.InputFile;
@@ -70,8 +72,8 @@ final class QueryFileOption {
                     "With --k: scale each query to length 1. Its squared distance to a normalized row is then 2 - 2 cos.")
     boolean normalizes;
 
-    /** {@code columnOrder} supplies the names of the searched axes, and is called only for named columns that no option lists. */
-    List<QueryFile.Line> readQueries(Supplier<List<String>> columnOrder) throws IOException {
+    /** {@code axisNamesSupplier} returns the names of the searched axes, and is called only for named columns that no option lists. */
+    List<QueryFile.Line> readQueries(Supplier<AxisNames> axisNamesSupplier) throws IOException {
         Optional<VectorFormat> format = VectorFormat.findFormat(file.toString());
         if (k != null) {
             List<String> columns = vectorColumns.isEmpty() && format.equals(Optional.of(VectorFormat.HDF5))
@@ -92,8 +94,11 @@ final class QueryFileOption {
             try {
                 List<InputFile> inputs = List.of(LocalFile.describeFile(file));
                 if (columns.isEmpty() && needsAxisNames(inputs, options)) {
-                    options = options.withColumnOrder(columnOrder.get());
-                    VectorFiles.checkPositions(VectorFiles.inspectFiles(inputs, options));
+                    AxisNames axisNames = axisNamesSupplier.get();
+                    options = options.withColumnOrder(axisNames.columnNames());
+                    List<VectorFile> files = VectorFiles.inspectFiles(inputs, options);
+                    VectorFiles.checkPositions(files);
+                    axisNames.checkAliases(files);
                 }
                 return QueryFile.readKnnQueries(file, options, k);
             } catch (InvalidVectorFileException exception) {

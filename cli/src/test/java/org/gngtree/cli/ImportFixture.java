@@ -128,6 +128,10 @@ abstract class ImportFixture {
         assertThat(result.parseJson().get("row_count").asLong()).isEqualTo(expectedCount);
     }
 
+    static String getEndpoint() {
+        return endpoint;
+    }
+
     static GngTreeClient createClient() {
         return new GngTreeClient(ClientOptions.create(List.of(endpoint)));
     }

@@ -523,7 +523,6 @@ class RepeatedImportIT extends ImportFixture {
     }
 
     @Test
-    @ExpectedToFail("K7: only the first file holds a header that gave no names")
     void reorderedHeaderWithoutNamesIsRefusedAfterTheFirstFileIsDeleted() throws IOException {
         Path first = writeFile("1.csv", "# sepal length sepal width\n1.5 2.5\n");
         assertRowCount(runImport(first), 1);

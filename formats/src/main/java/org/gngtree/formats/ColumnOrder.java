@@ -166,7 +166,7 @@ public enum ColumnOrder {
         return names.size() == first.size() && first.size() == second.size() && names.equals(Set.copyOf(second));
     }
 
-    private static List<String> createKeys(List<String> names) {
+    static List<String> createKeys(List<String> names) {
         return names.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
     }
 }

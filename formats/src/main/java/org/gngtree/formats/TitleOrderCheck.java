@@ -26,17 +26,27 @@ public final class TitleOrderCheck {
     /** The words of a title or of column names, and where they were read. */
     private record Line(String origin, List<String> words) {
         static Line parseText(String origin, String text) {
-            return new Line(
-                    origin,
-                    WORD.matcher(text.toLowerCase(Locale.ROOT))
-                            .results()
-                            .map(match -> match.group().replaceFirst("[ _]", ""))
-                            .toList());
+            return new Line(origin, splitWords(text));
         }
 
         List<String> sortWords() {
             return words.stream().sorted().toList();
         }
+    }
+
+    static List<String> splitWords(String text) {
+        return WORD.matcher(text.toLowerCase(Locale.ROOT))
+                .results()
+                .map(match -> match.group().replaceFirst("[ _]", ""))
+                .toList();
+    }
+
+    /** Returns the lower-case words of each title of {@code file}. */
+    public static List<List<String>> listTitleWords(VectorFile file) {
+        return file.titles().stream()
+                .map(TitleOrderCheck::splitWords)
+                .distinct()
+                .toList();
     }
 
     /** Returns the lines above the rows that can be a header, unless an option or the names determine the column order. */

@@ -278,6 +278,24 @@ class OrdinaryTextTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "K7: between spaces, the header of a Series has the form of an indented title above two columns",
+            withExceptions = AssertionError.class)
+    void omitsUnnamedIndexOfASpaceSeparatedSeries() throws IOException {
+        assertThat(SampleRows.readValues(openText(" height\n0.25 1.5\n0.75 2.5\n", null)))
+                .containsExactly(1.5f, 2.5f);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "K7: between spaces, an empty label before headerless integers has the form of an indented numeric label",
+            withExceptions = AssertionError.class)
+    void readsAllIntegersAfterAnEmptyLabel() throws IOException {
+        assertThat(SampleRows.readValues(openText(" 15 2\n 31 4\n", "1"))).containsExactly(15, 2, 31, 4);
+    }
+
+    @Test
     void readsHeaderBelowUnmarkedMetadata() throws IOException {
         assertThat(openText("Operator,Smith\nx,y\n" + ROWS, null).getColumnNames())
                 .containsExactly("x", "y");

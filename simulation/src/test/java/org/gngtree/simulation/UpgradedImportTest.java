@@ -108,7 +108,7 @@ class UpgradedImportTest {
                         begin.maxChunkRowCount(),
                         begin.files(),
                         new Import.Options(
-                                options.expectedRowCount(), options.resumable(), options.schema(), null, null)));
+                                options.expectedRowCount(), options.resumable(), options.schema(), null, null, null)));
     }
 
     private ImportSession beginImport(Map<String, String> fingerprints, String key) {

@@ -23,9 +23,11 @@ import org.gngtree.api.ImportedFile;
 import org.gngtree.api.LoadRequest;
 import org.gngtree.cli.console.Console;
 import org.gngtree.client.GngTreeClient;
+import org.gngtree.formats.AxisNames;
 import org.gngtree.formats.ColumnOrder;
 import org.gngtree.formats.InvalidVectorFileException;
 import org.gngtree.formats.ReadOptions;
+import org.gngtree.formats.TitleOrderCheck;
 import org.gngtree.formats.VectorFile;
 import org.gngtree.formats.VectorFiles;
 import org.gngtree.formats.storage.ContentDigest;
@@ -291,6 +293,9 @@ public final class FileImport {
                                     settings.dataset(),
                                     existing.get().dimension()));
         }
+        if (existing.isPresent()) {
+            new AxisNames(existing.get().columnNames(), existing.get().listColumnAliases()).checkAliases(newFiles);
+        }
         return files;
     }
 
@@ -404,7 +409,9 @@ public final class FileImport {
         // A link may have another target later or on another machine, so the dataset records targets and the key has
         // none.
         Map<String, String> fingerprints = nameFingerprints(files, fileFingerprints, InputFile::getRealLocation);
-        ImportRequest request = createRequest(files, fingerprints).withReaderVersion(READER_VERSION);
+        ImportRequest request = createRequest(files, fingerprints)
+                .withReaderVersion(READER_VERSION)
+                .withTitleWords(TitleOrderCheck.listTitleWords(files.getFiles().getFirst()));
         String keyPrefix = ContentDigest.digestText(ApiJson.MAPPER.writeValueAsString(
                 createRequest(files, nameFingerprints(files, fileFingerprints, InputFile::getAbsoluteLocation))));
         // A key stays bound to its import, so each acknowledged or aborted import of these files uses up one number.

@@ -239,6 +239,7 @@ public record Catalog(
                         version.treeDigest()))
                 .toList();
         RowSchema schema = dataset.input().selectSchema();
+        List<List<String>> aliases = dataset.input().listColumnAliases();
         return new DatasetStatus(
                 name,
                 dataset.dimension(),
@@ -250,7 +251,8 @@ public record Catalog(
                 getGeneration(name),
                 dataset.input().files().isEmpty()
                         ? lastId + 1
-                        : dataset.input().files().getFirst().firstBuildId());
+                        : dataset.input().files().getFirst().firstBuildId(),
+                aliases.isEmpty() ? null : aliases);
     }
 
     /** Returns the generation of dataset {@code name}: the id of its first file, which continues after a deletion. */

@@ -44,6 +44,17 @@ public record DatasetInput(
                 .orElse(schemas.isEmpty() ? RowSchema.NONE : schemas.getFirst());
     }
 
+    /** Returns the column names that {@link #selectSchema} omits, and the title words of the first file. */
+    List<List<String>> listColumnAliases() {
+        List<String> axisNames = selectSchema().columnNames();
+        return Stream.concat(
+                        schemas.stream().map(RowSchema::columnNames),
+                        streamPresentFiles().findFirst().map(InputFile::titleWords).orElse(List.of()).stream())
+                .filter(names -> !names.isEmpty() && !names.equals(axisNames))
+                .distinct()
+                .toList();
+    }
+
     /** Returns the present and the removed files in id order. */
     public List<FileIdentity> listIdentities() {
         SortedMap<Long, FileIdentity> identities = new TreeMap<>();
@@ -164,13 +175,16 @@ public record DatasetInput(
             Import.Part next = source.chunks().get(rows.index() + 1);
             if (next == null || !Objects.equals(next.fileName(), rows.fileName())) {
                 String name = Objects.requireNonNullElse(rows.fileName(), "import-" + source.id());
+                boolean isFirstFile =
+                        fileId == lastFileId && streamPresentFiles().findAny().isEmpty();
                 allFiles.add(new InputFile(
                         ++fileId,
                         name,
                         source.files().fingerprints().get(name),
                         List.copyOf(fileChunks),
                         firstBuildId,
-                        null));
+                        null,
+                        isFirstFile ? source.options().titleWords() : null));
                 fileChunks.clear();
             }
         }
@@ -187,7 +201,13 @@ public record DatasetInput(
         return withFiles(files.stream()
                 .map(file -> file.id() == fileId && file.endBuildId() == null
                         ? new InputFile(
-                                fileId, file.name(), file.fingerprint(), file.chunks(), file.firstBuildId(), endBuildId)
+                                fileId,
+                                file.name(),
+                                file.fingerprint(),
+                                file.chunks(),
+                                file.firstBuildId(),
+                                endBuildId,
+                                null)
                         : file)
                 .toList());
     }

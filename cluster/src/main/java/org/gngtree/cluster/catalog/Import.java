@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -118,11 +119,14 @@ public record Import(
             boolean resumable,
             RowSchema schema,
             @Nullable Integer readerVersion,
-            @Nullable Integer workerReaderVersion) {
+            @Nullable Integer workerReaderVersion,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<List<String>> titleWords) {
         public static final Options DEFAULT = createClosed(null);
 
         private static Options createClosed(@Nullable Integer readerVersion) {
-            return new Options(0, true, RowSchema.NONE, readerVersion, null);
+            return new Options(0, true, RowSchema.NONE, readerVersion, null, null);
         }
     }
 

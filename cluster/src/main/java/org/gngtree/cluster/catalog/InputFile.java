@@ -1,5 +1,6 @@
 package org.gngtree.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.gngtree.api.FileIdentity;
 import org.gngtree.api.ImportedFile;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint identifies the contents, so that a repeated import can be recognized
  * @param firstBuildId the lowest id of a build that reads the file
  * @param endBuildId the lowest id of a build that no longer reads it, or null until the file is removed
+ * @param titleWords those of the import request, if the dataset had no rows before this file; null once it is removed
  */
 public record InputFile(
         long id,
@@ -21,7 +23,8 @@ public record InputFile(
         @Nullable String fingerprint,
         List<Chunk> chunks,
         long firstBuildId,
-        @Nullable Long endBuildId) {
+        @Nullable Long endBuildId,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<String>> titleWords) {
     boolean isInputOf(long buildId) {
         return firstBuildId <= buildId && (endBuildId == null || buildId < endBuildId);
     }

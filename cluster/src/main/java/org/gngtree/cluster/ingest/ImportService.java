@@ -279,12 +279,27 @@ public final class ImportService {
                 Arguments.checkPresent("each of column_names", name).length(),
                 0,
                 MAX_COLUMN_NAME_LENGTH));
+        checkTitleWords(Objects.requireNonNullElse(request.titleWords(), List.of()));
         return new Import.Options(
                 request.expectedRowCount(),
                 !Boolean.FALSE.equals(request.resumable()),
                 new RowSchema(columnNames, Boolean.TRUE.equals(request.normalized())),
                 request.readerVersion(),
-                WORKER_READER_VERSION);
+                WORKER_READER_VERSION,
+                request.titleWords());
+    }
+
+    private static void checkTitleWords(List<List<String>> titles) {
+        Arguments.checkRange("the number of title_words", titles.size(), 0, ImportRequest.MAX_TITLE_COUNT);
+        for (List<String> words : titles) {
+            Arguments.checkPresent("each of title_words", words)
+                    .forEach(word -> Arguments.checkPresent("each word of title_words", word));
+            Arguments.checkRange(
+                    "the length of each of title_words",
+                    String.join(" ", words).length(),
+                    0,
+                    ImportRequest.MAX_TITLE_LENGTH);
+        }
     }
 
     private static Import.SourceFiles validateFiles(ImportRequest request) {

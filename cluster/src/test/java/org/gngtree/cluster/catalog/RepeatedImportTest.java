@@ -118,7 +118,7 @@ class RepeatedImportTest {
         Import.SourceFiles files =
                 new Import.SourceFiles(new TreeMap<>(Map.of("a.csv", fingerprint)), allowsDuplicates);
         long importId = fixture.applyCommand(new ImportCommands.BeginImport(
-                fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema, null, null)));
+                fixture.createKey(), "", "d", 4, 100, files, new Import.Options(10, true, schema, null, null, null)));
         fixture.addBlob(importId, 0, BlobNames.getChunkName(importId, 0, 0), "a.csv");
         return importId;
     }
